@@ -695,7 +695,7 @@ type SubmitOneResponse struct {
 	// protocol.ReceiptProof.
 	ReceiptProof []byte          `protobuf:"bytes,1,opt,name=receipt_proof,json=receiptProof,proto3" json:"receipt_proof,omitempty"`
 	Receipt      *ReceiptSummary `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	// "settled", "debited", "rejected", "not_executed", "conflict" or "imported". If another signing of
+	// "settled", "debited", "rejected", "not_executed", "conflict", "imported" or "unknown". If another signing of
 	// the same payment executed, this is the result of that signing.
 	Result        string `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields

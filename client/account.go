@@ -34,6 +34,7 @@ type Account struct {
 	keys   keyHistory
 	// signingSlots delays signing until a transaction can be sent, because its point ages while it waits.
 	signingSlots *semaphore.Weighted
+	unfinished   unfinishedPayments
 
 	signingOnce  sync.Once
 	signingState atomic.Pointer[expiringSigningState]
@@ -48,6 +49,7 @@ func (c *Client) OpenAccount(config AccountConfig) *Account {
 	return &Account{
 		client: c, config: config, signingSlots: semaphore.NewWeighted(maxPendingPayments),
 		tokenSlot: semaphore.NewWeighted(1), tokens: map[protocol.Scope]cachedToken{},
+		unfinished: unfinishedPayments{byTerms: map[paymentTerms]*paymentProgress{}},
 	}
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,20 +52,39 @@ func (a *Account) FollowEntries(ctx context.Context, afterSequence uint64, visit
 // It outlasts failing gateways and a stalled shard, and returns when ctx ends, OnEntry fails, every
 // gateway refuses for good, or the client halts.
 func (a *Account) FollowFeed(ctx context.Context, afterSequence uint64, callbacks FeedCallbacks) error {
+	feed := &feedState{onStatus: callbacks.OnStatus, interval: api.HeartbeatInterval}
 	if afterSequence > 0 {
-		if err := a.CheckSequence(ctx, afterSequence); err != nil {
+		if err := a.awaitSequence(ctx, afterSequence, feed); err != nil {
 			return err
 		}
 	}
 	reader := &entryReader{
 		account:  a,
 		sequence: afterSequence,
-		feed:     &feedState{onStatus: callbacks.OnStatus, interval: api.HeartbeatInterval},
+		feed:     feed,
 		handleEntry: func(entry *protocol.Receipt) (bool, error) {
 			return false, callbacks.OnEntry(entry)
 		},
 	}
 	return reader.readEntries(ctx)
+}
+
+// awaitSequence repeats CheckSequence while gateways fail or are stale, and reports that to feed.
+func (a *Account) awaitSequence(ctx context.Context, sequence uint64, feed *feedState) error {
+	for {
+		err := a.CheckSequence(ctx, sequence)
+		_, isStale := errors.AsType[*lightclient.StaleError](err)
+		transientErrors := []error{ErrUnreachable, context.DeadlineExceeded, lightclient.ErrBehind, lightclient.ErrUnconfirmed, lightclient.ErrRetired}
+		if !isStale && !slices.ContainsFunc(transientErrors, func(transient error) bool { return errors.Is(err, transient) }) {
+			return err
+		}
+		if cause := cmp.Or(context.Cause(ctx), context.Cause(a.client.ctx)); cause != nil {
+			return cause
+		}
+		if feed.reportStatus(err); !failover.Sleep(ctx, failover.AddJitter(api.HeartbeatInterval)) {
+			return context.Cause(ctx)
+		}
+	}
 }
 
 // feedState is what an entryReader keeps about the proofs of an idle account.

@@ -54,3 +54,101 @@ func TestBalanceUnderAFutureBlockTimeIsCurrentOnlyIfTheShardAdvances(t *testing.
 		require.ErrorIs(t, context.Cause(ctx), client.ErrShardStalled)
 	})
 }
+
+func TestBalanceIncludesAPaymentOfAnotherClientWithTheSameStore(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		time.Sleep(2 * idleBlockInterval)
+		wallet, owner, lag := n.newPhone(), n.GetAccount(0, 1), n.captureLag(0)
+		running := wallet.openClient()
+		_, err := running.GetHeader(t.Context(), 0)
+		require.NoError(t, err)
+		payment := n.newPayment("", 0)
+		payment.Nonce = 1
+		requirePayment(t, openAccount(wallet.openClient(), owner), payment, client.StatusSettled)
+		n.shards[0].setFaults(lag)
+		for _, connected := range []*client.Client{running, wallet.openClient()} {
+			_, err := openAccount(connected, owner).GetBalance(t.Context())
+			require.ErrorIs(t, err, lightclient.ErrBehind)
+		}
+	})
+}
+
+func TestRunningClientHaltsOnEvidenceThatAnotherHasStored(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		wallet, owner := n.newPhone(), n.GetAccount(0, 1)
+		reader, payer := wallet.openClient(), wallet.openClient()
+		for _, connected := range []*client.Client{reader, payer} {
+			requirePayment(t, openAccount(connected, owner), n.newPayment("", 0), client.StatusSettled)
+		}
+		checkpoint, err := reader.GetCheckpoint(0)
+		require.NoError(t, err)
+		halted := *checkpoint
+		halted.Evidence = &lightclient.Evidence{Trusted: halted.Document}
+		require.NoError(t, wallet.store.SaveCheckpoint(&halted))
+		_, err = openAccount(reader, owner).GetBalance(t.Context())
+		require.ErrorAs(t, err, new(*lightclient.ConflictError))
+		_, err = payer.Execute(t.Context(), client.Submission{Transaction: n.signTransfer(0, 1)})
+		require.ErrorAs(t, err, new(*lightclient.ConflictError))
+	})
+}
+
+func TestFeedResumesAfterAnEntryThatOnlyStaleGatewaysLack(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		time.Sleep(2 * idleBlockInterval)
+		lag := n.captureLag(0)
+		for range 2 {
+			requirePayment(t, n.openHost(), n.newPayment("", 0), client.StatusSettled)
+		}
+		time.Sleep(15 * time.Second)
+		n.shards[0].setFaults(lag)
+		require.ErrorAs(t, n.openHost().CheckSequence(t.Context(), 1), new(*lightclient.StaleError))
+		time.AfterFunc(time.Minute, func() { n.shards[0].setFaults(nil) })
+		errReceived, conditions := errors.New("received"), []error{}
+		require.ErrorIs(t, n.openHost().FollowFeed(t.Context(), 1, client.FeedCallbacks{
+			OnEntry:  func(*protocol.Receipt) error { return errReceived },
+			OnStatus: func(condition error) { conditions = append(conditions, condition) },
+		}), errReceived)
+		require.ErrorIs(t, conditions[0], client.ErrShardStalled)
+	})
+}
+
+func TestStallAtAnEpochBoundaryKeepsResultsAndShowsTheStaleBalance(t *testing.T) {
+	runOnNetwork(t, feeOptions, func(t *testing.T, n *mockNetwork) {
+		requirePayment(t, n.openHost(), n.newPayment("invoice", 1), client.StatusSettled)
+		time.Sleep(2*feeEpochDuration - 5*time.Second)
+		n.shards[1].isStalled.Store(true)
+		time.Sleep(6 * time.Second)
+		n.shards[1].produceBlock(n.shards) // It closes epoch 1.
+		time.Sleep(15 * time.Second)
+		first, second := n.newPhone(), n.newPhone()
+		result, err := openAccount(first.openClient(), n.GetAccount(0, 1)).LookUpKey(t.Context(), "invoice")
+		require.NoError(t, err)
+		require.Equal(t, client.StatusSettled, result.Status, "%v", result.Err)
+
+		adopted, err := first.store.LoadCheckpoint(n.ID, 1)
+		require.NoError(t, err)
+		adopted.Closing = nil
+		require.NoError(t, second.store.SaveCheckpoint(adopted))
+		_, err = openAccount(second.openClient(), n.GetAccount(1, 2)).GetBalance(t.Context())
+		require.ErrorAs(t, err, new(*lightclient.StaleError))
+	})
+}
+
+func TestRepeatedCallsShareThePaymentThatTheFirstLeftPending(t *testing.T) {
+	for stalledShard, expected := range []client.Status{client.StatusUnknown, client.StatusDebited} {
+		runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+			host, payment := openAccount(n.newClient(client.Options{MaxPending: 1}), n.GetAccount(0, 1)), n.newPayment("invoice", 1)
+			n.shards[stalledShard].isStalled.Store(true)
+			for range 5 {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				result, err := host.Pay(ctx, payment)
+				cancel()
+				require.ErrorIs(t, err, context.DeadlineExceeded)
+				require.Equal(t, expected, result.Status)
+				require.NotZero(t, result.ID)
+			}
+			time.AfterFunc(client.DefaultValidity, func() { n.shards[stalledShard].isStalled.Store(false) })
+			requirePayment(t, host, payment, client.StatusSettled)
+		})
+	}
+}

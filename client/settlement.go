@@ -122,18 +122,23 @@ func (s *settlement) signContent(ctx context.Context) (_ *protocol.Transaction, 
 	return s.content.AttachSignature(signed), nil
 }
 
-func (s *settlement) awaitResult(ctx context.Context) (Result, error) {
-	return s.account.client.awaitResult(ctx, &s.content, s.callbacks,
-		func(callbacks Callbacks) (Result, error) { return s.start(ctx, callbacks) })
-}
-
 // start submits the first signing, and returns what is known without a callback. After an error no callback runs.
 func (s *settlement) start(ctx context.Context, callbacks Callbacks) (Result, error) {
-	s.callerContext, s.callbacks, s.endsIfStale = ctx, callbacks, true
+	s.beginCall(ctx)
+	return s.submitFirstSigning(ctx, callbacks)
+}
+
+// beginCall records what bounds the fee limit and the expiry.
+func (s *settlement) beginCall(ctx context.Context) {
+	s.callerContext = ctx
 	if !s.account.client.hasTariff(s.content.Sender.Shard) {
 		s.stored = s.account.loadSigningState()
 	}
 	s.callStart = s.account.client.recordCallStart(s.content.Sender.Shard, s.stored)
+}
+
+func (s *settlement) submitFirstSigning(ctx context.Context, callbacks Callbacks) (Result, error) {
+	s.callbacks, s.endsIfStale = callbacks, true
 	err := s.retryWhileUnreachable(func() error { return s.prepareContent(ctx) })
 	result := Result{Key: s.payment.Key, Nonce: s.payment.Nonce, Status: StatusRefused}
 	if err != nil {

@@ -104,18 +104,18 @@ func (a *Account) getClosingState(ctx context.Context, end time.Time) (*Balance,
 }
 
 // CheckSequence fails with ErrUnknownSequence if the account has fewer than sequence entries. The caller may have
-// seen the last of them at a gateway that is ahead, so only a header from after the call, or a stall, proves that.
+// seen the last of them at a gateway that is ahead, so only a header from after the call proves that. Without a current header,
+// the error is a *lightclient.StaleError.
 func (a *Account) CheckSequence(ctx context.Context, sequence uint64) error {
-	for calledAt := time.Now(); ; {
-		balance, readErr := a.GetBalance(ctx)
-		balance, err := acceptStale(balance, readErr)
-		switch {
-		case err != nil || sequence <= balance.Account.EntryCount:
-			return err
-		case readErr != nil || balance.Header.Time.Time().After(calledAt):
-			return fmt.Errorf("%w %d: the account has %d entries", ErrUnknownSequence, sequence, balance.Account.EntryCount)
-		case !failover.Sleep(ctx, entryRetryDelay):
-			return context.Cause(ctx)
-		}
+	balance, readErr := a.GetBalance(ctx)
+	if known, _ := acceptStale(balance, readErr); known != nil && sequence <= known.Account.EntryCount {
+		return nil
+	} else if readErr != nil {
+		return readErr
 	}
+	balance, err := a.AwaitBalance(ctx)
+	if err == nil && sequence > balance.Account.EntryCount {
+		err = fmt.Errorf("%w %d: the account has %d entries", ErrUnknownSequence, sequence, balance.Account.EntryCount)
+	}
+	return err
 }

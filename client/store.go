@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 
 	"github.com/nalora/nalora/internal/storage/atomicfile"
 	"github.com/nalora/nalora/lightclient"
@@ -60,6 +62,39 @@ func (s *FileStore) SaveCheckpoint(checkpoint *lightclient.Checkpoint) error {
 		return fmt.Errorf("the state directory %s is not writable: %w", s.directory, err)
 	}
 	return nil
+}
+
+// heightSuffix extends a checkpoint's path to that of a directory of empty files, whose highest name is the saved height. Processes
+// only add names and delete lower ones, so they need no lock.
+const heightSuffix = ".height"
+
+func listHeights(directory string) (heights []uint64) {
+	entries, _ := os.ReadDir(directory)
+	for _, entry := range entries {
+		if height, err := strconv.ParseUint(entry.Name(), 10, 64); err == nil {
+			heights = append(heights, height)
+		}
+	}
+	return heights
+}
+
+// LoadHeight implements lightclient.HeightStore.
+func (s *FileStore) LoadHeight(network protocol.NetworkID, shard protocol.ShardID) uint64 {
+	return slices.Max(append(listHeights(s.buildPath(network, shard)+heightSuffix), 0))
+}
+
+// SaveHeight implements lightclient.HeightStore.
+func (s *FileStore) SaveHeight(network protocol.NetworkID, shard protocol.ShardID, height uint64) {
+	directory := s.buildPath(network, shard) + heightSuffix
+	buildName := func(height uint64) string { return filepath.Join(directory, strconv.FormatUint(height, 10)) }
+	if os.MkdirAll(directory, 0o700) != nil || os.WriteFile(buildName(height), nil, 0o600) != nil {
+		return
+	}
+	for _, saved := range listHeights(directory) {
+		if saved < height {
+			_ = os.Remove(buildName(saved))
+		}
+	}
 }
 
 func (s *FileStore) buildSigningPath(network protocol.NetworkID, address protocol.Address) string {

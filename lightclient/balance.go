@@ -83,6 +83,7 @@ func (c *Client) GetBalance(ctx context.Context, token *protocol.ReadToken) (*Ba
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.QueryTimeout)
 	defer cancel()
+	shard.syncWithStore()
 	for {
 		// An attempt's result can wait for the scheduler of a busy process, so the caller's goroutine checks the age last.
 		balance, err := c.queryBalance(ctx, shard, token)

@@ -2,6 +2,7 @@ package lightclient
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/nalora/nalora/protocol"
@@ -91,4 +92,39 @@ func (s *shardState) advancePage(ctx context.Context, source *Gateway, trusted *
 		return err
 	}
 	return s.trustPage(ctx, source, candidate, !asking.isClosingDisputed.Load())
+}
+
+// proveClosing makes header the Closing of a checkpoint that has none, because its document came from another shard. That header is
+// the newest one of a shard that has stalled at the boundary. The client lacks its committee, so the chain starts at the genesis.
+func (s *shardState) proveClosing(ctx context.Context, source *Gateway, header *protocol.Header) error {
+	start := &page{document: &s.config.Genesis.BuildCommittee(s.id).Document}
+	proved, err := s.followChain(ctx, source, s.config.Mode, start, header.Epoch+1)
+	if err != nil {
+		return err
+	}
+	if *proved.closing != *header {
+		return fmt.Errorf("%w: another header has closed epoch %d", ErrRetired, header.Epoch)
+	}
+	asking := s.newWitnessQuery(source, proved.document, header.Epoch)
+	asking.isSettled, asking.closingHash, asking.claimKnown = true, new(protocol.HashValue(header)), make(chan struct{})
+	close(asking.claimKnown)
+	if err := asking.gatherWitnesses(ctx); err != nil {
+		return err
+	}
+	if isOverdue(proved.document, s.config.Now()) {
+		if err := s.confirmOpenEpoch(ctx, source, proved.document.Epoch); err != nil {
+			return err
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if asking.isClosingDisputed.Load() || s.isProvedClosed(proved.document.Epoch) { // As in trustPage.
+		return fmt.Errorf("%w: a gateway disputes that the end of epoch %d is the newest header", ErrRetired, header.Epoch)
+	}
+	checkpoint := *s.getCheckpoint()
+	if checkpoint.Evidence != nil || checkpoint.Closing != nil || checkpoint.Document.Epoch != proved.document.Epoch {
+		return nil // The caller's next round decides.
+	}
+	checkpoint.Closing = proved.closing
+	return s.saveCheckpoint(&checkpoint)
 }

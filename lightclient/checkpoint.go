@@ -45,3 +45,12 @@ type Store interface {
 	// share the store, a checkpoint without Evidence must not replace one with it.
 	SaveCheckpoint(checkpoint *Checkpoint) error
 }
+
+// HeightStore is an optional extension of Store. With it, a balance includes every result that any client of the store has verified.
+// It reports no errors, because a verified result holds without it.
+type HeightStore interface {
+	// LoadHeight returns the highest height that was saved for shard, or 0.
+	LoadHeight(network protocol.NetworkID, shard protocol.ShardID) uint64
+	// SaveHeight is called for each new highest header, so it should not wait for a disk.
+	SaveHeight(network protocol.NetworkID, shard protocol.ShardID, height uint64)
+}

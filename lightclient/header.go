@@ -23,6 +23,7 @@ func isOverdue(document *protocol.StakeDocument, now time.Time) bool {
 type requirement struct {
 	epoch       uint64 // If not 0: the document of this epoch must be trusted.
 	isOpenEpoch bool   // Witnesses must confirm that the header's epoch has not closed.
+	isClosing   bool   // The header must be proved to be the one that closed the epoch before the trusted one.
 }
 
 // verifyHeader ends within three rounds: each one meets the requirement of the round before.
@@ -34,6 +35,8 @@ func (s *shardState) verifyHeader(ctx context.Context, source *Gateway, certifie
 			return err
 		case required.isOpenEpoch:
 			err = s.confirmOpenEpoch(ctx, source, certified.Header.Epoch)
+		case required.isClosing:
+			err = s.proveClosing(ctx, source, &certified.Header)
 		default:
 			err = s.awaitEpoch(ctx, source, required.epoch)
 		}
@@ -58,6 +61,9 @@ func (s *shardState) findAccepted(height uint64) *protocol.CertifiedHeader {
 func (s *shardState) acceptHeader(certified *protocol.CertifiedHeader) (requirement, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.findAccepted(certified.Header.Height) == nil {
+		s.adoptStoredEvidence()
+	}
 	header, checkpoint, now := &certified.Header, s.getCheckpoint(), s.config.Now()
 	document, cached := &checkpoint.Document, s.findAccepted(header.Height)
 	switch {
@@ -68,6 +74,9 @@ func (s *shardState) acceptHeader(certified *protocol.CertifiedHeader) (requirem
 			protocol.ErrInvalidCertificate, header.Shard, header.Network, s.id, s.config.Network)
 	case header.Epoch > document.Epoch:
 		return requirement{epoch: header.Epoch}, nil
+	case checkpoint.Closing == nil && header.Epoch+1 == document.Epoch && header.NextDocumentHash == protocol.HashValue(document) &&
+		now.Sub(header.Time.Time()).Abs() > retirementGrace: // A running shard soon has a later header, which is cheaper to verify.
+		return requirement{isClosing: true}, nil
 	case header.Epoch < document.Epoch:
 		// The closing header's parent is often still in transit when the client learns of the new epoch.
 		if closing := checkpoint.Closing; closing == nil || (*closing != *header && closing.ParentHash != protocol.HashValue(header)) {

@@ -78,7 +78,30 @@ func (s *shardState) raiseHeight(header *protocol.Header, now time.Time) {
 	if header.Height >= s.highestHeight {
 		s.recordHeight(header, now)
 	}
+	if store, isSupported := s.config.Store.(HeightStore); isSupported && header.Height > s.highestHeight {
+		store.SaveHeight(s.config.Network, s.id, header.Height)
+	}
 	s.highestHeight = max(s.highestHeight, header.Height)
+}
+
+// adoptStoredEvidence halts the client if another client of its store has found a fork. It requires the mutex.
+func (s *shardState) adoptStoredEvidence() {
+	if s.config.Store == nil {
+		return
+	}
+	if stored, err := s.config.Store.LoadCheckpoint(s.config.Network, s.id); err == nil && stored != nil && stored.Evidence != nil {
+		s.haltOnConflict(stored.Evidence)
+	}
+}
+
+// syncWithStore takes over the evidence and the highest height of the store's other clients.
+func (s *shardState) syncWithStore() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.adoptStoredEvidence()
+	if store, isSupported := s.config.Store.(HeightStore); isSupported {
+		s.highestHeight = max(s.highestHeight, store.LoadHeight(s.config.Network, s.id))
+	}
 }
 
 func (s *shardState) checkHalted() error {

@@ -34,6 +34,8 @@ type witnessQuery struct {
 	epoch   uint64
 	// isOnTime means that epoch is the trusted one and is not overdue, so its committee has not retired.
 	isOnTime bool
+	// isSettled means that the client trusts a later epoch, so a witness that names another hash is not asked for a proof.
+	isSettled bool
 	// claimKnown is closed once closingHash is valid. It is nil if the source claims that epoch is open.
 	claimKnown  chan struct{}
 	closingHash *protocol.Hash // Nil if the source failed to prove a closing header.
@@ -230,6 +232,8 @@ func (q *witnessQuery) examineWitness(witness *Gateway, hasHash bool) {
 		return q.shard.fetchRecordedPage(ctx, witness, q.trusted)
 	}
 	switch {
+	case q.isSettled:
+		q.isClosingDisputed.CompareAndSwap(false, hasHash)
 	case !q.isOnTime:
 		if hasHash && witness.Shard != q.shard.id {
 			q.isClosingDisputed.Store(true)

@@ -119,7 +119,8 @@ func (r *stakingRequest) getKeyProof(needsNewKey bool) (protocol.KeyProof, error
 	}
 	if needsNewKey && !r.proof.IsNewConsensusKey {
 		return protocol.KeyProof{}, fmt.Errorf(
-			"%s may name a consensus key that is already in use; create it with 'nalora validator prove-keys --new-consensus-key'", r.proofPath)
+			"%s may name a consensus key that is already in use; create it with 'nalora validator prove-keys --new-consensus-key'",
+			r.proofPath)
 	}
 	return r.proof.KeyProof, nil
 }

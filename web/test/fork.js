@@ -29,5 +29,5 @@ globalThis.fetch = async (url, request) => {
 };
 await assert.rejects(Promise.all([haltedWallet.getBalance(), haltedWallet.getBalance()]), { code: "conflict" });
 
-await otherWallet.getBalance(); // It saves a checkpoint without evidence.
+await assert.rejects(otherWallet.getBalance(), { code: "conflict" });
 await assert.rejects((await Wallet.open(options)).getBalance(), { code: "conflict" });

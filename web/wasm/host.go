@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/base64"
 	"fmt"
+	"strconv"
 	"syscall/js"
 
 	"github.com/nalora/nalora/client"
@@ -19,8 +20,8 @@ import (
 // other wallets with the same storage do not overwrite it.
 const evidenceSuffix = "/evidence"
 
-// host is a Host of web/src/module.ts. It implements lightclient.Store, client.SigningStore, client.GatewayListStore and
-// client.Signer.
+// host is a Host of web/src/module.ts. It implements lightclient.Store, lightclient.HeightStore, client.SigningStore,
+// client.GatewayListStore and client.Signer.
 type host struct {
 	functions js.Value
 	publicKey protocol.PublicKey
@@ -57,6 +58,24 @@ func (h host) SaveCheckpoint(checkpoint *lightclient.Checkpoint) error {
 	}
 	_, err := h.callFunction("saveItem", key, base64.StdEncoding.EncodeToString(codec.Encode(checkpoint)))
 	return err
+}
+
+func buildHeightKey(network protocol.NetworkID, shard protocol.ShardID) string {
+	return fmt.Sprintf("nalora/%s/height/%d", network, shard)
+}
+
+func (h host) LoadHeight(network protocol.NetworkID, shard protocol.ShardID) uint64 {
+	stored, loadErr := h.callFunction("loadItem", buildHeightKey(network, shard))
+	if height, err := strconv.ParseUint(stored.String(), 10, 64); loadErr == nil && err == nil {
+		return height
+	}
+	return 0
+}
+
+func (h host) SaveHeight(network protocol.NetworkID, shard protocol.ShardID, height uint64) {
+	if height > h.LoadHeight(network, shard) {
+		_, _ = h.callFunction("saveItem", buildHeightKey(network, shard), strconv.FormatUint(height, 10))
+	}
 }
 
 func buildSigningKey(network protocol.NetworkID, address protocol.Address) string {

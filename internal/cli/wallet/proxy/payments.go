@@ -86,7 +86,8 @@ func (s *server) handlePayment(ctx context.Context, request *http.Request) (stat
 	if err := key.CheckPayment(ctx, s.Account); err != nil {
 		return 0, nil, err
 	}
-	return newResultResponse(s.Account.Pay(ctx, payment))
+	ctx, onDebited := s.credits.limitWait(ctx)
+	return newResultResponse(s.Account.PayWithCallbacks(ctx, payment, client.Callbacks{OnDebited: onDebited}))
 }
 
 func (s *server) handleTransaction(ctx context.Context, request *http.Request) (status int, body any, err error) {
@@ -108,6 +109,7 @@ func (s *server) handleTransaction(ctx context.Context, request *http.Request) (
 	if err := submission.Transaction.Validate(network.ID, len(network.Genesis.Shards)); err != nil {
 		return 0, nil, newInvalidRequestError(err)
 	}
+	ctx, submission.OnDebited = s.credits.limitWait(ctx)
 	return newResultResponse(s.Client.Execute(ctx, submission))
 }
 

@@ -61,6 +61,7 @@ type jsonHandler func(context.Context, *http.Request) (status int, body any, err
 type server struct {
 	Config
 	slots     chan struct{}
+	credits   creditWaits
 	durations *prometheus.HistogramVec
 }
 
