@@ -92,6 +92,9 @@ func (q *witnessQuery) gatherListedWitnesses(ctx context.Context, gateways []*Ga
 	}()
 	operators := []string{q.source.Operator}
 	witnesses, reachedCount := q.listWitnesses(gateways)
+	if q.isSettled { // Any of them may have disputed this header during a wake-up.
+		reachedCount = len(witnesses)
+	}
 	plan := failover.Plan[*Gateway, *protocol.Hash]{
 		Endpoints: witnesses, RequiredCount: q.shard.config.Witnesses, MinAskedCount: reachedCount,
 		HedgeDelay: witnessHedgeDelay, SendRequest: q.askWitness, ShouldDrain: true,

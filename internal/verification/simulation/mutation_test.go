@@ -104,7 +104,7 @@ var mutations = []mutation{
 	},
 	{
 		"key conflict reported as not executed", TagExactlyOnce, "lightclient/result.go",
-		"case transaction.PaymentKey.IsZero():", "case true:",
+		"if transaction.PaymentKey.IsZero() {", "if true {",
 	},
 	{"frozen account pays", TagExactlyOnce, "internal/core/ledger/controls.go", "return ErrFrozen", "return nil"},
 	{"limit ignores amounts", TagExactlyOnce, "internal/core/ledger/controls.go", "controls.RecordSpending(blockTime, amount)", ""},
