@@ -175,6 +175,7 @@ func TestValidatorMovesToNewNodeAndIsRestored(t *testing.T) {
 	user.waitForStatus(newConfig, "the new node votes", isVoting)
 	newNodeKey := user.runJSON("validator", "status", "--config", newConfig)["node_key"].(string)
 	user.waitForStatus(oldConfig, "the old node may stop", func(status validator.Status) bool { return status.CanStop })
+	require.NoFileExists(t, user.joinPath("net", "validator-0-0", "signer", keys.ConsensusKeyFile))
 
 	require.NoError(t, process.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, process.Wait())

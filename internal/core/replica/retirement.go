@@ -82,6 +82,11 @@ func (r *Replica) findRecordOfStoredKey() *protocol.Validator {
 	if record == nil && r.ejection.isEjected { // The boundary that forfeited its bond has deleted its record.
 		record = &protocol.Validator{NodeKey: r.self, ConsensusKey: r.ejection.consensusKey}
 	}
+	hasMoved := func(validator protocol.Validator) bool { return slices.Contains(validator.FormerNodeKeys, r.self) }
+	stored := r.config.Signer.StoredConsensusKey()
+	if record == nil && stored != nil && slices.ContainsFunc(committed.Registry.Validators, hasMoved) { // Another node has its record.
+		record = &protocol.Validator{NodeKey: r.self, ConsensusKey: stored.PublicKey()}
+	}
 	if record == nil || record.NodeKey != r.self ||
 		r.config.Signer.FindConsensusKey(record.ConsensusKey, committed.Committee.Document.Epoch) == nil {
 		return nil
@@ -89,14 +94,8 @@ func (r *Replica) findRecordOfStoredKey() *protocol.Validator {
 	return record
 }
 
-// canJoin reports whether record is admitted and not a member, so that its validator may register its key again.
-func canJoin(record *protocol.Validator) bool { return record.IsAdmitted && record.Stake == 0 }
-
 // isErasurePending reports whether a retired validator still stores a key that it must erase.
-func (r *Replica) isErasurePending() bool {
-	record := r.findRecordOfStoredKey()
-	return record != nil && !canJoin(record)
-}
+func (r *Replica) isErasurePending() bool { return r.findRecordOfStoredKey() != nil }
 
 // eraseRetiredKeys erases the consensus keys that finalized state has superseded. The next call repeats a failed erasure.
 func (r *Replica) eraseRetiredKeys(now time.Time) {
@@ -107,7 +106,7 @@ func (r *Replica) eraseRetiredKeys(now time.Time) {
 	case record == nil:
 		return
 	// An old tip alone proves nothing: the validator may have registered the same key again since.
-	case !canJoin(record) && r.isRetired(now) && (r.isTipRecent(now) || r.syncer.IsRefusedBySuccessors()):
+	case r.isRetired(now) && (r.isTipRecent(now) || r.syncer.IsRefusedBySuccessors()):
 		if err = signer.EraseKeysBefore(record.ConsensusKey, epoch); err == nil {
 			err = signer.EraseConsensusKeys()
 		}

@@ -83,3 +83,17 @@ func TestEjectedValidatorErasesItsKeyOnceTheNextCommitteeHasFinalizedABlock(t *t
 	requireState(memberIndex, false, true)
 	requireState(outsiderIndex, false, true)
 }
+
+func TestReadmittedValidatorErasesItsKey(t *testing.T) {
+	reference := ledgertest.NewNetwork(ledgertest.Options{ShardCount: 1, Stakes: []uint64{10, 10, 10, 10, 10}}).NewChain(t, 0)
+	record := reference.State.Head().Registry.Validators[1]
+	resolution := reference.ApproveResolution(protocol.ResolutionContent{
+		Removals: []protocol.PublicKey{record.NodeKey}, Admissions: []protocol.Admission{{Owner: record.Owner, NodeKey: record.NodeKey}},
+	})
+	reference.AppendTransactions(reference.SignOperation(reference.GetAccount(0), protocol.NewResolutionOperation(resolution)))
+	reference.CloseEpoch(reference.SignAllReady()...)
+	reference.AppendBlock(protocol.Body{})
+	require.True(t, reference.State.Head().Registry.FindValidator(record.NodeKey).IsAdmitted)
+	_, hasKey := startAtTip(t, reference, 1)
+	require.False(t, hasKey)
+}

@@ -1,0 +1,17 @@
+# SEC-16: a rejoining validator erased the key that it had just proved
+
+**Found by** an independent test of staking at 48128eb.
+
+**How it showed.** It stayed a candidate with its bond locked, and had no condition.
+
+**Cause.** The proof named the stored key of a validator that had retired while it was stopped. At its next start the node erased that key.
+
+**Fix.** A proof names a new key if a node has ever run in the signer directory. A candidate or member that lacks its key for the next epoch reports `next_key_missing`.
+
+**Failed.** The first attempt looked for a vote log, which `init` creates too. It now looks for the node's lock file.
+
+**Not chosen.** A new key in every proof would break a join from a copy of a directory that was initialized and then moved to its host.
+
+**Cost.** `join` after the first start changes `consensus.key`, so the backup must be replaced then.
+
+**Tests.** `TestProofOfAFormerValidatorSurvivesTheErasureOfItsOldKey`. The reproducer fails at 48128eb and passes now.
