@@ -31,7 +31,7 @@ export declare class Wallet {
     cancelKey(key: string): Promise<KeyResult>;
     /** Signs a payment that expires at validUntil, or else after 10 minutes. It sends nothing. */
     signPayment(payment: Payment): Promise<SignedPayment>;
-    /** Waits up to 60 seconds for the verified result. The payer's wallet cancels a payment that has expired, for the fee. */
+    /** Waits up to 60 seconds for the verified result. The payer's wallet cancels a payment that has expired, for a fee of at most its maxFee. */
     submitPayment(payment: SignedPayment, onDebited?: () => void): Promise<PaymentResult>;
     /** Ends the wallet's requests, also those for payments without a final result. It withdraws nothing. */
     close(): Promise<void>;

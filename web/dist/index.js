@@ -425,7 +425,7 @@ var require_xz_decompress = __commonJS({
     throw new Error("globalThis.TextDecoder is not available, polyfill required");
   }
   const encoder = new TextEncoder("utf-8");
-  const decoder = new TextDecoder("utf-8");
+  const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
   globalThis.Go = class {
     constructor() {
       this.argv = ["js"];
@@ -864,7 +864,7 @@ var NaloraError = class extends Error {
 var callbackName = "naloraModuleStarted";
 var stallTimeoutMs = 3e4;
 async function openCompressedModule() {
-  const url = new URL("./nalora-c5104b6154c0a04d.wasm.xz", import.meta.url);
+  const url = new URL("./nalora-7f51902abd6f8d22.wasm.xz", import.meta.url);
   if (url.protocol === "file:") {
     const specifier = "node:fs/promises";
     const { readFile } = await import(
@@ -920,7 +920,18 @@ function loadModule() {
 
 // src/index.ts
 var keepAliveIntervalMs = 6e4;
+function isWellFormed(text) {
+  return typeof text === "string" && !/\p{Surrogate}/u.test(text);
+}
+function checkText(name, text) {
+  if (!isWellFormed(text)) {
+    throw new NaloraError("invalid_input", `${name} is ${typeof text === "string" ? JSON.stringify(text) : String(text)}, expected a string without a lone surrogate`);
+  }
+  return text;
+}
 function encodePayment({ key, recipient, amount, reference, maxFee, validUntil }) {
+  checkText("key", key === void 0 ? "" : key);
+  checkText("reference", reference ?? "");
   if (validUntil !== void 0 && Number.isNaN(new Date(validUntil).getTime())) {
     throw new NaloraError("invalid_input", `validUntil is ${validUntil}, expected a valid Date`);
   }
@@ -992,7 +1003,7 @@ var Wallet = class _Wallet {
   }
   /** Returns the Entry.keyHash of a payment key, or undefined if the key is invalid. */
   hashKey(key) {
-    return this.#handle.hashKey(key);
+    return isWellFormed(key) ? this.#handle.hashKey(key) : void 0;
   }
   /** Returns a random key for a payment that has no name of its own. Store it before paying. */
   generateKey() {
@@ -1007,18 +1018,18 @@ var Wallet = class _Wallet {
     return this.#callMethod("pay", encodePayment(payment), onDebited).then(decodeResult);
   }
   /** Returns the result of the payment that key names. "unknown" is no proof that there is none. */
-  lookUpKey(key) {
-    return this.#callMethod("lookUpKey", key).then(decodeResult);
+  async lookUpKey(key) {
+    return this.#callMethod("lookUpKey", checkText("key", key)).then(decodeResult);
   }
   /** Uses key up, for the fee. The result is "not_executed", or that of a payment that came first. */
-  cancelKey(key) {
-    return this.#callMethod("cancelKey", key).then(decodeResult);
+  async cancelKey(key) {
+    return this.#callMethod("cancelKey", checkText("key", key)).then(decodeResult);
   }
   /** Signs a payment that expires at validUntil, or else after 10 minutes. It sends nothing. */
   async signPayment(payment) {
     return this.#callMethod("signPayment", encodePayment(payment));
   }
-  /** Waits up to 60 seconds for the verified result. The payer's wallet cancels a payment that has expired, for the fee. */
+  /** Waits up to 60 seconds for the verified result. The payer's wallet cancels a payment that has expired, for a fee of at most its maxFee. */
   submitPayment(payment, onDebited) {
     return this.#callMethod("submitPayment", { transaction: payment.transaction, key: payment.key }, onDebited).then(decodeResult);
   }

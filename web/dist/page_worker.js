@@ -1,5 +1,5 @@
 "use strict";
-var define_ASSET_PATHS_default = ["dist/nalora-c5104b6154c0a04d.wasm.xz", "dist/page-2ICRHDUU.js", "dist/page-NTV4WCPH.css"];
+var define_ASSET_PATHS_default = ["dist/nalora-7f51902abd6f8d22.wasm.xz", "dist/page-EOP7QVBT.js", "dist/page-QAIG3KJT.css"];
 const documentTimeoutMs = 4e3;
 const cachePrefix = "nalora-wallet ";
 const cacheName = cachePrefix + define_ASSET_PATHS_default.join(" ");

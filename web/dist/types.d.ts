@@ -125,7 +125,7 @@ export interface SignedPayment {
 /**
  * - settled, rejected, not_executed: final and proved.
  * - debited: proved. The recipient's shard will credit it.
- * - expired (only from `pay` with `validUntil`): proved. The key was unused after that time, and no fee was charged.
+ * - expired (from `pay` with `validUntil`, or from `submitPayment` if its cancellation is refused): proved. The key was unused after the deadline, and no fee was charged.
  *   Stop repeating the call. It is not final for the key, which can still pay with a later `validUntil`.
  * - conflict: the key names a payment with another recipient, amount or reference.
  * - refused (only in a KeyResult), unknown: nothing is proved, and it may still execute.
