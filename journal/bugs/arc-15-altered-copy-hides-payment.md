@@ -16,3 +16,5 @@ If no copy has a nonce or an entry that the account's state proves, the refusal 
 **Left.** A copy that fails is skipped, so that an outage of one store blocks no payment. An altered copy can thus hide a key or an ID while every other copy is failing. The payer's verified key index still prevents a second payment.
 
 **Test.** `TestCopyThatOmitsEntriesHidesNoneAndIsRepaired`.
+
+The case that first showed it was repeated with one change, for the longer names of objects in format version 4.

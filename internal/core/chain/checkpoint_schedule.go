@@ -26,6 +26,7 @@ type checkpointSchedule struct {
 	// changes holds the modifications since newest. It and newestPaged are nil if newest is plain, and so cannot be extended.
 	changes     *ledger.ChangeSet
 	newestPaged *pagedCheckpoint
+	dueHeight   uint64 // ExpireBlocks needs a checkpoint at or above it.
 }
 
 // snapshotMark is what the next snapshot is scheduled from.
@@ -118,6 +119,9 @@ func (c *Chain) isSnapshotDue() bool {
 	height, limits := c.GetCommitted().Header.Height, &c.config.Limits
 	if height <= m.lastSnapshot.height {
 		return false
+	}
+	if restart.header.Height < m.dueHeight {
+		return true
 	}
 	logEnd := c.files.blocks.GetEnd()
 	byteCount := max(logEnd-min(logEnd, m.lastSnapshot.replayPosition), m.newest.bytes-m.lastSnapshot.bytes)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
@@ -53,12 +54,16 @@ func (c *Chain) findRetentionBoundary(newest *protocol.Header) (boundary retenti
 	return boundary, err
 }
 
+func (c *Chain) canApplyRetention(stored *manifest, boundary retentionBoundary) bool {
+	// Blocks that are owed to Config.OnBackfill stay until all of them have expired, unless an archive has them.
+	return boundary.height > stored.firstHeight && (c.config.Archive != nil || !slices.ContainsFunc(stored.replays, func(owed replay) bool {
+		return owed.base.header.Height < boundary.height && boundary.height < owed.end
+	}))
+}
+
 // applyRetention makes the blocks below boundary unreachable in next.
 func (c *Chain) applyRetention(next *manifest, boundary retentionBoundary) {
-	// Blocks that are owed to Config.OnBackfill stay until all of them have expired, unless an archive has them.
-	if boundary.height <= next.firstHeight || c.config.Archive == nil && slices.ContainsFunc(next.replays, func(owed replay) bool {
-		return owed.base.header.Height < boundary.height && boundary.height < owed.end
-	}) {
+	if !c.canApplyRetention(next, boundary) {
 		return
 	}
 	next.firstHeight = boundary.height
@@ -71,4 +76,30 @@ func (c *Chain) applyRetention(next *manifest, boundary retentionBoundary) {
 	if boundary.height >= next.backfillEnd {
 		next.garbage.backfillFloor = c.files.backfill.GetEnd()
 	}
+}
+
+// ExpireBlocks applies the retention as of shardTime, for a node that has no room for the blocks that would bring it to that time.
+// It first asks for a checkpoint if a restart needs the expired blocks, so call it repeatedly.
+func (c *Chain) ExpireBlocks(now time.Time, shardTime protocol.Timestamp) {
+	m, newest := &c.maintenance, c.GetCommitted().Header
+	if !c.HasRetention() || !m.release.isIdle(now) {
+		return
+	}
+	var boundary retentionBoundary
+	newest.Time = max(newest.Time, shardTime)
+	c.runTask(&m.release, "find the oldest block to keep", func() (err error) {
+		boundary, err = c.findRetentionBoundary(&newest)
+		return err
+	}, func(err error) {
+		switch stored := c.manifest.Load(); {
+		case err != nil || !c.canApplyRetention(stored, boundary):
+		case boundary.height > stored.restart.header.Height:
+			m.dueHeight = boundary.height
+		default:
+			c.updateManifest(true, func(next *manifest) {
+				c.applyRetention(next, boundary)
+				next.soleCheckpointID = next.restart.id
+			})
+		}
+	})
 }

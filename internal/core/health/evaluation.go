@@ -27,7 +27,10 @@ func (m *Monitor) buildSummary(now time.Time, local *Local) *Summary {
 	summary := &Summary{CreatedAt: now, Conditions: append([]Condition{}, local.Conditions...)}
 	summary.TotalStake = m.committee.Document.SumStake()
 	reporters := m.listReporters(now)
-	shardTip, committeeOffset := m.recordProgress(now, reporters), findMedianOffset(reporters, summary.TotalStake)
+	for _, member := range reporters {
+		summary.ReportingStake += member.stake
+	}
+	shardTip, committeeOffset := m.recordProgress(now, reporters), findMedianOffset(reporters, summary.ReportingStake, summary.TotalStake)
 	summary.Position, summary.ClockOffsetSeconds = shardTip.Position, (-committeeOffset).Seconds()
 	summary.Conditions = append(summary.Conditions, m.listPeerConditions(now, shardTip, committeeOffset)...)
 	if own := m.records[m.config.Self]; own != nil {
@@ -67,12 +70,9 @@ func (m *Monitor) listReporters(now time.Time) (reporters []reporter) {
 
 // findMedianOffset returns the upper median by stake, so that of two equal groups the slow one is reported: it cannot vote.
 // It returns 0 unless reporters are a quorum, because faulty members could otherwise be half of them.
-func findMedianOffset(reporters []reporter, totalStake uint64) time.Duration {
+func findMedianOffset(reporters []reporter, reportingStake, totalStake uint64) time.Duration {
 	slices.SortFunc(reporters, func(first, second reporter) int { return cmp.Compare(first.clockOffset, second.clockOffset) })
-	var reportingStake, stake uint64
-	for _, member := range reporters {
-		reportingStake += member.stake
-	}
+	var stake uint64
 	if !protocol.IsQuorum(reportingStake, totalStake) {
 		return 0
 	}

@@ -48,6 +48,8 @@ type Summary struct {
 	TotalStake  uint64 `json:"total_stake,string"`
 	// ClockOffsetSeconds is this node's clock minus the committee's, which is the median by stake.
 	ClockOffsetSeconds float64 `json:"clock_offset_seconds"`
+	// ReportingStake belongs to the members with a recent report. ClockOffsetSeconds is 0 unless they are a quorum.
+	ReportingStake uint64 `json:"-"`
 	// StallProof is nil unless the node is a gateway that can prove a stall at its own height.
 	StallProof *protocol.StallProof `json:"-"`
 }

@@ -26,11 +26,13 @@ func (s *Store) Sync() error {
 	// If storing fails, the sync makes room for the next attempt.
 	err := errors.Join(s.storeQueued(), s.log.Sync())
 	firstHeight := s.flushedFirstHeight
-	if s.config.NewColdReader != nil { // Space must also be freed while no transfer is admitted.
+	// Space must also be freed while no transfer is admitted.
+	if s.HasColdStore() || s.needsSpace() {
 		firstHeight = s.config.GetFirstHeight()
 	}
-	if err == nil && (s.isFlushDue() || firstHeight > s.flushedFirstHeight) {
-		if err = s.flushWithRetention(); err == nil {
+	if err == nil && (s.isFlushDue() || firstHeight != s.flushedFirstHeight) {
+		var isFinished bool
+		if isFinished, err = s.flushWithRetention(); err == nil && isFinished {
 			s.flushedFirstHeight = firstHeight
 		}
 	}
@@ -44,12 +46,26 @@ func (s *Store) Sync() error {
 // GetSyncError returns the result of the last Sync.
 func (s *Store) GetSyncError() error { return *s.syncErr.Load() }
 
-func (s *Store) flushWithRetention() error {
+// flushWithRetention reports whether it has deleted all that it can.
+func (s *Store) flushWithRetention() (isFinished bool, _ error) {
 	firstHeight, floor, err := s.findRetentionBoundary()
-	if err == nil && s.config.NewColdReader == nil {
-		floor, err = s.keepAnchors(floor)
-	}
 	if errors.Is(s.checkRead(err), store.ErrDamaged) { // Its repair needs this flush.
+		firstHeight, floor = 0, 0
+	} else if err != nil {
+		return false, err
+	}
+	initialFloor := s.getFloor()
+	err = s.flushAndDelete(firstHeight, firstHeight, floor)
+	return s.getFloor() >= floor || s.getFloor() == initialFloor, err
+}
+
+// flushAndDelete gives up the heights below firstHeight, and deletes the log below floor.
+// The blocks there from copiedHeight on have a copy.
+func (s *Store) flushAndDelete(firstHeight, copiedHeight uint64, floor store.Position) (err error) {
+	if !s.HasColdStore() {
+		floor, err = s.keepAnchors(floor, copiedHeight)
+	}
+	if errors.Is(s.checkRead(err), store.ErrDamaged) {
 		firstHeight, floor = 0, 0
 	} else if err != nil {
 		return err
@@ -103,7 +119,7 @@ func (s *Store) isFlushDue() bool {
 func (s *Store) Maintain(ctx context.Context) {
 	errorLog := rate.Sometimes{Interval: errorLogInterval}
 	reportError := func(err error) {
-		if err != nil && ctx.Err() == nil {
+		if err != nil && ctx.Err() == nil && !errors.Is(err, errRelocated) {
 			errorLog.Do(func() { s.config.Logger.Error("cannot maintain the receipt store", "error", err) })
 		}
 	}
@@ -125,7 +141,11 @@ func (s *Store) Maintain(ctx context.Context) {
 			tasks.Wait() // Not deferred: the tasks end only with ctx, so a panic would wait here instead of ending the process.
 			return
 		case <-syncTicks:
-			reportError(s.Sync())
+			err := s.Sync()
+			if err == nil {
+				err = s.ReclaimSpace()
+			}
+			reportError(err)
 		case <-compactTicks:
 			// A compaction with nothing to claim returns at once, so at most one per level is running.
 			tasks.Go(func() { reportError(s.checkRead(s.index.Compact(ctx))) })

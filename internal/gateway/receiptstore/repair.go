@@ -28,6 +28,7 @@ type repairState struct {
 	// isDamaged is set from a failed read until a scrub has completed. It lifts the scrub's rate limit.
 	isDamaged                       atomic.Bool
 	repairedCount, failedWriteCount atomic.Uint64
+	relocationCount                 atomic.Uint64 // It rises after blocks are copied, and before their originals are deleted.
 }
 
 // checkRead schedules a repair if err shows damage, and then adds ErrIncomplete to it.
@@ -138,7 +139,7 @@ func (s *Store) countRepair(subject string, err error) error {
 // the key log has keyHoles.
 func (s *Store) scrubReceipts(pace func(int) error, shouldIndex bool, keyHoles store.RangeSet) error {
 	s.storeMutex.Lock()
-	lost, end := s.coverage.Load().heights, s.log.GetEnd()
+	lost, end, relocationCount := s.coverage.Load().heights, s.log.GetEnd(), s.repair.relocationCount.Load()
 	s.storeMutex.Unlock()
 	if err := s.log.Sync(); err != nil {
 		return err
@@ -167,6 +168,9 @@ func (s *Store) scrubReceipts(pace func(int) error, shouldIndex bool, keyHoles s
 		},
 	}); err != nil {
 		return err
+	}
+	if s.repair.relocationCount.Load() != relocationCount { // Their copies are beyond end.
+		return errRelocated
 	}
 	lost = lost.RemoveRange(0, s.coverage.Load().firstHeight) // Deleted during the scan.
 	if !shouldIndex && len(keyHoles) == 0 && len(findNewHoles()) == 0 && len(lost) == 0 {

@@ -2,6 +2,7 @@ package receiptstore
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -207,7 +208,7 @@ func BenchmarkMaintenance(b *testing.B) {
 	for name, run := range map[string]func() error{
 		"Scrub": func() error { return target.Scrub(func(int) error { return nil }) },
 		"Anchors": func() error {
-			_, err := target.keepAnchors(end)
+			_, err := target.keepAnchors(end, math.MaxUint64)
 			return errors.Join(err, target.log.Sync())
 		},
 	} {

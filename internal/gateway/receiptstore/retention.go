@@ -37,13 +37,16 @@ func (s *Store) findRetentionBoundary() (firstHeight uint64, floor store.Positio
 	return firstHeight, floor, err
 }
 
-// keepAnchors copies the anchors out of the log below floor, and returns the position up to which it has done so.
-func (s *Store) keepAnchors(floor store.Position) (store.Position, error) {
+// keepAnchors copies the anchors out of the log below floor, and returns the position up to which it has done so. The blocks from
+// firstHeight on have not expired.
+func (s *Store) keepAnchors(floor store.Position, firstHeight uint64) (store.Position, error) {
 	begin, newest := s.getFloor(), map[protocol.Address]Match{}
 	scanner := blockScanner{visitBlock: func(block *storedBlock) error {
 		if block.position >= begin+maxExpiredBytes {
 			floor = block.position
 			return errStepFinished
+		} else if block.height != anchorHeight && block.height >= firstHeight {
+			return nil
 		}
 		for _, chunk := range block.chunks {
 			for _, encoded := range chunk.receipts {

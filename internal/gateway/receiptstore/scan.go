@@ -13,6 +13,7 @@ import (
 type storedBlock struct {
 	height    uint64
 	position  store.Position
+	record    *blockRecord // Nil for anchors.
 	chunks    []*chunkRecord
 	positions []store.Position // Of chunks.
 }
@@ -60,7 +61,7 @@ func (s *blockScanner) visitRecord(position store.Position, record []byte) error
 		if err := codec.Decode(record, block); err != nil {
 			return fmt.Errorf("record at position %d is neither a chunk nor a block: %w", position, err)
 		}
-		s.block, s.missingCount = storedBlock{height: block.height, position: position}, block.countReceipts()
+		s.block, s.missingCount = storedBlock{height: block.height, position: position, record: block}, block.countReceipts()
 	case chunk.height == anchorHeight:
 		return s.visitBlock(&storedBlock{position: position, chunks: []*chunkRecord{chunk}, positions: []store.Position{position}})
 	case s.missingCount == 0 || chunk.blockPosition != s.block.position:

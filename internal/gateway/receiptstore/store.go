@@ -72,6 +72,7 @@ type Store struct {
 
 	syncMutex          sync.Mutex
 	flushedFirstHeight uint64                // The result of Config.GetFirstHeight at the last flush.
+	relocatedEnd       store.Position        // Below it, the log has only blocks that have expired or have a copy.
 	syncErr            atomic.Pointer[error] // The result of the last Sync.
 
 	queueMutex         sync.Mutex

@@ -78,6 +78,8 @@ type Archive struct {
 
 	releasedHeight atomic.Uint64
 	isReplayNeeded atomic.Bool
+	// awaitedEnd is the end of the newest segment whose missing receipts have kept the node from releasing more.
+	awaitedEnd atomic.Uint64
 	// Once isVerificationNeeded is set, the Archiver verifies the copies of the stored blocks, and advances verifiedHeight.
 	isVerificationNeeded atomic.Bool
 	verifiedHeight       atomic.Uint64
@@ -126,6 +128,9 @@ func (a *Archive) IsDrained() bool {
 
 // IsReplayNeeded implements chain.Archive.
 func (a *Archive) IsReplayNeeded() bool { return a.isReplayNeeded.Load() }
+
+// IsWaitingForReceipts reports whether the node can delete nothing more until it has recomputed the receipts at height.
+func (a *Archive) IsWaitingForReceipts(height uint64) bool { return height < a.awaitedEnd.Load() }
 
 // readSegment calls read, which verifies what it uses, with each copy of a segment until it succeeds.
 func (a *Archive) readSegment(ctx context.Context, series *catalog, heights segment, read func(*object) error) error {

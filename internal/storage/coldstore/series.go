@@ -164,6 +164,9 @@ func (s *series) uploadNext(now time.Time) (hasProgressed bool, err error) {
 	if hasProgressed = s.skipArchived() > height; hasProgressed || !errors.Is(err, chain.ErrUnavailable) {
 		return hasProgressed, cmp.Or(err, listErr)
 	}
+	if s.catalog == s.archive.receipts && height <= s.archive.GetReleasedHeight() {
+		s.archive.awaitedEnd.Store(s.open.End)
+	}
 	// The node has joined by snapshot. Usually another one uploads the segment soon, or has done so and the header hashes will show it.
 	if !s.config.Chain.HasHeaderHash(height) {
 		s.blockedSince = now
