@@ -83,7 +83,8 @@ func waitForLostVoteLogs(ctx context.Context, adminListen string, order *ceremon
 		if status.Phase == consensus.PhaseActive.String() || status.Phase == consensus.PhaseRecovered.String() {
 			return nil, errors.New("this validator is voting; propose the restart on one that reports vote_logs_lost")
 		}
-		err = fmt.Errorf("this validator has not reported vote_logs_lost within %s; start the other members, and repeat", lostVoteLogsTimeout)
+		err = fmt.Errorf("this validator has not reported vote_logs_lost within %s; start the other members, and repeat",
+			lostVoteLogsTimeout)
 		for _, condition := range status.Conditions {
 			if condition.Code == health.CodeBlocksMissing || condition.Code == health.CodeFork {
 				return nil, fmt.Errorf("the shard cannot restart: %s", condition)

@@ -5,6 +5,8 @@
 package ceremony
 
 import (
+	"slices"
+
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -15,11 +17,19 @@ const (
 	// minViewJump tells a further restart in the same epoch from ordinary progress. It is 65,536 terms, and an order exceeds
 	// the previous one by more unless it was issued within 66 s.
 	minViewJump = 1 << 36
+	// minSkippedViews is 1,024 terms, which an order skips unless it was issued about 1 s after the previous one.
+	minSkippedViews = 1 << 30
+	maxApprovals    = 64
 )
 
 // IsRestartBetween reports whether a restart ceremony lies between two views of one epoch.
 func IsRestartBetween(earlierView, laterView uint64) bool {
 	return laterView >= minRestartView && laterView-minViewJump >= earlierView
+}
+
+// AbandonsView reports whether a notarization of vote is that of a restart order, and skips view.
+func AbandonsView(vote *protocol.Vote, view uint64) bool {
+	return vote.View >= minRestartView && vote.View-minSkippedViews >= vote.ParentView && vote.ParentView < view && view < vote.View
 }
 
 // MaxLostNodes bounds Content.LostNodes.
@@ -71,12 +81,21 @@ type Order struct {
 	Approvals []protocol.Approval `json:"approvals"`
 }
 
+// Code implements codec.Value.
+func (o *Order) Code(c *codec.Codec) {
+	o.Content.Code(c)
+	codec.List(c, &o.Approvals, maxApprovals, (*protocol.Approval).Code)
+}
+
 // Approve adds the signature of key, and replaces an earlier one by the same key.
 func (o *Order) Approve(key *protocol.PrivateKey) {
 	o.Approvals = protocol.AddApproval(o.Approvals, key, &o.Content)
 }
 
-// VerifyApprovals checks that union has approved the order.
+// VerifyApprovals checks that union has approved the order. It ignores other keys, which a shard with another union may need.
 func (o *Order) VerifyApprovals(union *protocol.Union) error {
-	return union.VerifyApprovals(o.Approvals, &o.Content)
+	approvals := slices.DeleteFunc(slices.Clone(o.Approvals), func(approval protocol.Approval) bool {
+		return !slices.Contains(union.Keys, approval.Key)
+	})
+	return union.VerifyApprovals(approvals, &o.Content)
 }

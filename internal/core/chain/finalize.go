@@ -23,6 +23,9 @@ func (c *Chain) Finalize(now time.Time, certificate *protocol.Certificate) error
 			return nil
 		}
 	}
+	if err := c.checkNotAbandoned(certificate); err != nil {
+		return err
+	}
 	path, err := c.executePath(vote.HeaderHash, c.state.Replay)
 	if err != nil {
 		return err

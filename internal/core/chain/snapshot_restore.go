@@ -72,6 +72,9 @@ func (r *Restore) AddParts(response []byte, done func(now time.Time, isFinished 
 		}
 		return err
 	}, func(now time.Time, err error) {
+		if err == nil {
+			err = r.chain.checkNotAbandoned(&r.tip.Certificate)
+		}
 		isFinished := err != nil || r.state != nil
 		if err != nil {
 			r.Abort()

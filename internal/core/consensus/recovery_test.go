@@ -358,7 +358,7 @@ func TestReplayedRestartOrderDoesNotCompleteAnOldLog(t *testing.T) {
 	}
 	c.nodes[2].restart, c.nodes[3].restart = nil, nil
 	c.startNodes(c.nodes...)
-	c.requireStall(time.Second)
+	c.signWithoutQuorum(c.nodes[:2]...)
 	for _, node := range c.nodes[:2] {
 		require.True(t, node.engine.restart.hasVoted)
 		node.engine.AddWitnessedFinalization(c.getTime(), &c.finalized[len(c.finalized)-1].Certificate, peer.ID{1})
@@ -376,4 +376,38 @@ func TestOnlyARestartOrderLooksLikeARestart(t *testing.T) {
 	assert.True(t, ceremony.IsRestartBetween(first+1000*TermLength, second))
 	assert.False(t, ceremony.IsRestartBetween(1, GetFirstView(100_000_000)))
 	assert.False(t, ceremony.IsRestartBetween(first, first+60_000*TermLength))
+}
+
+// signWithoutQuorum lets signers sign their order, as if the other members had consented and then stopped.
+func (c *testCluster) signWithoutQuorum(signers ...*testNode) {
+	for _, node := range signers {
+		for index := range node.engine.epoch.members {
+			node.engine.epoch.members[index].consentedAt = c.getTime()
+		}
+	}
+	c.requireStall(time.Second)
+}
+
+func TestSignersOfAnUncertifiedOrderAskForAnotherAndSignIt(t *testing.T) {
+	c := startTestCluster(t, []uint64{1, 1, 1, 1})
+	c.killNodes(c.nodes...)
+	for index, node := range c.nodes[:3] {
+		node.start(index < 2)
+	}
+	c.requireStall(time.Second)
+	startWithOrder := func(term uint64, nodes ...*testNode) {
+		status := c.nodes[0].getStatus()
+		for _, node := range nodes {
+			node.restart = &Restart{View: GetFirstView(term), BlockView: status.NotarizedView, BlockHash: status.NotarizedHash}
+		}
+		c.startNodes(nodes...)
+	}
+	startWithOrder(1<<30, c.nodes[:2]...)
+	c.signWithoutQuorum(c.nodes[:2]...)
+	c.nodes[0].restart, c.nodes[1].restart = nil, nil
+	c.startNodes(c.nodes...)
+	c.RunFor(2 * restartTimeout)
+	require.True(t, c.nodes[0].getStatus().LacksCompleteLogs)
+	startWithOrder(1<<31, c.nodes...)
+	c.requireBlocks(10, 3*time.Second)
 }

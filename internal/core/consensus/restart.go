@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/ceremony"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 // Restart is the operator's consent to notarize, in View, the highest notarized block, that of BlockView. That certificate is the
@@ -14,6 +17,16 @@ type Restart struct {
 	Epoch, View, BlockView uint64
 	BlockHash              protocol.Hash
 }
+
+func (r *Restart) code(c *codec.Codec) {
+	c.Varint(&r.Epoch)
+	c.Varint(&r.View)
+	c.Varint(&r.BlockView)
+	r.BlockHash.Code(c)
+}
+
+// restartTimeout is the time without a notarization after which the signer of an uncertified order asks for another.
+const restartTimeout = 5 * time.Second
 
 // MaxRestartTime is the latest time of a restart order. It leaves half of all terms for the views that follow.
 const MaxRestartTime = protocol.Timestamp(1<<63/TermLength) * 1000
@@ -24,17 +37,20 @@ func GetRestartView(issuedAt protocol.Timestamp) uint64 { return GetFirstView(ui
 
 // Reasons for which a validator has not signed its Restart.
 var (
-	errRestartUnneeded     = errors.New("this validator is voting, so the shard needs no restart")
-	errRestartAwaitsQuorum = errors.New("it waits for members with more than 2/3 of the stake to reply")
-	errRestartLacksBlocks  = errors.New("a certified block is missing, and the shard does not continue without it")
-	errRestartSuperseded   = errors.New("this validator has signed a later order")
-	errRestartAwaitsVotes  = errors.New("this validator has signed, and waits until more than 2/3 of the stake has")
+	errRestartUnneeded      = errors.New("this validator is voting, so the shard needs no restart")
+	errRestartAwaitsQuorum  = errors.New("it waits for members with more than 2/3 of the stake to reply")
+	errRestartLacksBlocks   = errors.New("a certified block is missing, and the shard does not continue without it")
+	errRestartSuperseded    = errors.New("this validator has signed a later order")
+	errRestartAwaitsConsent = errors.New("this validator has consented, and waits until more than 2/3 of the stake has")
+	errRestartAwaitsVotes   = errors.New("this validator has signed, and waits until more than 2/3 of the stake has")
 )
 
 type restartState struct {
 	hasVoted bool
 	err      error // Why the restart is not certified yet, or nil.
 	retryAt  time.Time
+	// isOverdue means that the shard is stalled, while a vote for an uncertified order keeps this validator from all others.
+	isOverdue bool
 }
 
 // AddStoredNotarization applies a notarization that an earlier process passed to Application.StoreNotarization. It ignores one of
@@ -46,9 +62,12 @@ func (e *Engine) AddStoredNotarization(now time.Time, notarization *protocol.Cer
 	}
 }
 
-// advanceRestart signs Config.Restart once it may, and repeats the vote until a quorum has.
+// advanceRestart consents to Config.Restart once it may, signs it once a quorum consents, and repeats the vote until a quorum has
+// signed. A signature excludes every vote below the order's view, whereas a consent binds nobody.
 func (e *Engine) advanceRestart(now time.Time) {
 	order, state, epoch := e.config.Restart, &e.restart, e.epoch
+	state.isOverdue = e.log.signer.Epoch == epoch.number && now.Sub(peer.PickLatest(epoch.notarizedAt, e.startedAt)) > restartTimeout &&
+		ceremony.AbandonsView(&protocol.Vote{View: e.log.signer.View, ParentView: epoch.view - 1}, epoch.view)
 	if order == nil {
 		return
 	}
@@ -66,13 +85,24 @@ func (e *Engine) advanceRestart(now time.Time) {
 	state.retryAt = now.Add(e.timing.getGracePeriod())
 	if !state.hasVoted {
 		if state.err = e.checkRestart(now); state.err == nil {
-			e.castRestartVote()
+			state.err = errRestartAwaitsConsent
+			e.broadcastMessage(now, &Message{Consent: order})
+			if e.hasConsentingQuorum(now) {
+				e.castRestartVote()
+			}
 		}
 	} else if view := epoch.views[order.View]; view != nil && view.tallies[protocol.VoteNotarize] != nil {
 		if durable := view.tallies[protocol.VoteNotarize].entries[epoch.selfIndex].vote; durable != nil {
-			e.broadcastMessage(now, &Message{Votes: []SignedVote{*durable}})
+			e.broadcastMessage(now, &Message{Votes: []SignedVote{*durable}, Consent: order})
 		}
 	}
+}
+
+func (e *Engine) hasConsentingQuorum(now time.Time) bool {
+	epoch, oldest := e.epoch, now.Add(-activeReplyTimeout-e.timing.getGracePeriod())
+	return protocol.IsQuorum(epoch.sumStake(func(index int) bool {
+		return index == epoch.selfIndex || epoch.members[index].consentedAt.After(oldest)
+	}), epoch.totalStake)
 }
 
 func (e *Engine) checkRestart(now time.Time) error {
@@ -116,9 +146,24 @@ func (e *Engine) isRestartView(view uint64) bool {
 	return order != nil && order.Epoch == e.epoch.number && order.View == view
 }
 
-// isAbandonedView reports whether a certified restart has skipped view.
+// IsAbandoned reports whether a restart order skips the view of vote, so that its block must not be committed.
+func (e *Engine) IsAbandoned(vote *protocol.Vote) bool {
+	return e.belongsToEpoch(vote) && e.isAbandonedView(vote.View)
+}
+
+// isAbandonedView reports whether a certified restart order, or one that this process has signed, skips view.
 func (e *Engine) isAbandonedView(view uint64) bool {
-	order := e.config.Restart
-	return order != nil && order.Epoch == e.epoch.number && order.BlockView < view && view < order.View &&
-		e.epoch.getBlockCertificate(order.View) != nil
+	if order := e.config.Restart; e.restart.hasVoted && order.Epoch == e.epoch.number && order.BlockView < view && view < order.View {
+		return true
+	}
+	if view >= e.epoch.notarizedView {
+		return false
+	}
+	for _, state := range e.epoch.views {
+		notarization := state.certificates[protocol.VoteNotarize]
+		if notarization != nil && ceremony.AbandonsView(&notarization.Vote, view) {
+			return true
+		}
+	}
+	return false
 }

@@ -1,6 +1,7 @@
 package crosscheck
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -37,7 +38,7 @@ type Config struct {
 	Random    *rand.Rand
 	Logger    *slog.Logger
 	FS        vfs.FS
-	// SignerDirectory receives EvidenceFileName, so that a halt outlasts the loss of the data directory.
+	// SignerDirectory receives EvidenceFileName and OrdersFileName, so that they outlast the loss of the data directory.
 	SignerDirectory string
 	// ListSources returns the nodes that this one syncs from.
 	ListSources func() []peer.ID
@@ -50,6 +51,8 @@ type Config struct {
 	ObserveSuccessor func(now time.Time, isClaimed, isProved bool)
 	// GetBufferedHeader optionally returns the newest verified header of another shard that no block holds yet, or nil.
 	GetBufferedHeader func(source protocol.ShardID) *protocol.CertifiedHeader
+	// DiscardSlices drops the buffered slices of source. It is set with GetBufferedHeader. See Checker.IsAbandoned.
+	DiscardSlices func(now time.Time, source protocol.ShardID)
 }
 
 // Checker serves requests for certified headers, sends its own, and detects forks.
@@ -58,15 +61,17 @@ type Checker struct {
 	shard   protocol.ShardID
 	network protocol.NetworkID
 
-	credited     creditedHeaders
-	query        witnessQuery
-	survey       surveyState
-	archive      archiveCheck
-	unknownPeers unknownPeers
-	tickedAt     time.Time
-	cursorsSince []protocol.Timestamp // See RequireCursors. It is nil if no cursors are needed.
-	busyPeers    map[peer.ID]bool     // Their previous message is still in progress.
-	offenders    retry.Penalties
+	credited       creditedHeaders
+	query          witnessQuery
+	survey         surveyState
+	archive        archiveCheck
+	unknownPeers   unknownPeers
+	tickedAt       time.Time
+	ownOrder       *orderRecord   // See RequireCursors. It is nil if no cursors are needed.
+	orders         []*orderRecord // In ascending order of view.
+	isSavingOrders bool
+	busyPeers      map[peer.ID]bool // Their previous message is still in progress.
+	offenders      retry.Penalties
 	// aheadHeader is the highest verified header that the tip has yet to reach, or nil.
 	aheadHeader *protocol.CertifiedHeader
 	exchangeAt  time.Time
@@ -87,7 +92,7 @@ func Open(config Config) (*Checker, error) {
 			limiter: rate.NewLimiter(unknownMessagesPerSecond, unknownMessagesPerSecond), heights: map[peer.ID]uint64{},
 		},
 	}
-	if err := c.loadEvidence(); err != nil {
+	if err := errors.Join(c.loadEvidence(), c.loadOrders()); err != nil {
 		return nil, err
 	}
 	config.Chain.OnCommit(func(_ time.Time, results []*ledger.Result, _ *protocol.CertifiedHeader) {
@@ -118,7 +123,7 @@ func (c *Checker) Handle(now time.Time, from peer.ID, payload []byte) error {
 	if !isMember {
 		shard = c.shard
 	}
-	if c.offenders.IsIgnored(now, from) || c.evidence != nil {
+	if c.offenders.IsIgnored(now, from) {
 		return nil
 	}
 	if !isMember && !c.config.Directory.IsCandidate(from) && !slices.Contains(c.listLocalPeers(), from) {
@@ -128,14 +133,24 @@ func (c *Checker) Handle(now time.Time, from peer.ID, payload []byte) error {
 	if err := codec.Decode(payload, received); err != nil {
 		return err
 	}
+	c.recordRejoin(from, received.header)
+	var record *orderRecord
+	if order := received.order; order != nil && (shard == c.shard || shard == order.Shard) {
+		record = c.recordOrder(now, order)
+	}
 	var err error
 	switch {
+	case c.evidence != nil:
+	case received.revokedOrderHash != nil:
+		c.handleRevocation(from, shard, *received.revokedOrderHash)
 	case received.evidence != nil:
 		err = c.handleEvidence(from, received.evidence)
 	case !received.isRequest:
 		err = c.handleResponse(now, from, shard, received)
+	case shard != c.shard && received.order != nil && received.order.Shard == c.shard:
+		c.serveRevocation(from, received.order)
 	case shard != c.shard:
-		c.respondToOtherShard(from, shard, received.epoch)
+		c.respondToOtherShard(from, shard, received.epoch, record)
 	default:
 		c.respondToOwnShard(now, from, received)
 	}
@@ -146,8 +161,11 @@ func (c *Checker) Handle(now time.Time, from peer.ID, payload []byte) error {
 	return nil
 }
 
-func (c *Checker) respondToOtherShard(requester peer.ID, shard protocol.ShardID, epoch uint64) {
+func (c *Checker) respondToOtherShard(requester peer.ID, shard protocol.ShardID, epoch uint64, record *orderRecord) {
 	response := &message{epoch: epoch, header: c.findCreditedHeader(shard)}
+	if record != nil && record.isSaved && !record.isRevoked {
+		response.recordedOrderHash = &record.hash
+	}
 	if getBufferedHeader := c.config.GetBufferedHeader; getBufferedHeader != nil {
 		response.header = pickHigher(response.header, getBufferedHeader(shard))
 	}
@@ -168,6 +186,8 @@ func (c *Checker) respondToOwnShard(now time.Time, requester peer.ID, request *m
 	response := &message{epoch: request.epoch, header: c.config.Chain.Tip()}
 	if request.survey != nil {
 		response.header, response.surveyEntries = pickHigher(response.header, c.aheadHeader), c.serveSurvey(now, requester, *request.survey)
+	} else {
+		response.order = c.drawOrder()
 	}
 	if request.epoch >= c.getDocument().Epoch {
 		c.sendMessage(requester, response)
@@ -208,8 +228,11 @@ func (c *Checker) Tick(now time.Time) time.Time {
 		if c.evidence != nil {
 			c.publishEvidence()
 		} else if peers := c.listLocalPeers(); len(peers) > 0 {
-			c.sendRequest(peers[c.config.Random.IntN(len(peers))])
+			request := c.buildRequest()
+			request.order = c.drawOrder()
+			c.sendMessage(peers[c.config.Random.IntN(len(peers))], request)
 		}
+		c.maintainOrders(now)
 	}
 	return peer.PickEarliest(c.exchangeAt, c.tickQuery(now), c.tickSurvey(now))
 }

@@ -138,9 +138,8 @@ func TestConflictInAPastEpochDoesNotHalt(t *testing.T) {
 
 func TestUnrequestedResponsesOfAnotherShardDoNotEndTheQuery(t *testing.T) {
 	f := newFixture(t, 2)
-	f.checker.QueryWitnesses()
-	f.checker.Tick(f.Now)
-	require.NoError(t, f.receiveMessage(gatewayID, &message{surveyEntries: new(surveyEntries)}))
+	_, err := f.surveyWith(gatewayID, &message{surveyEntries: new(surveyEntries)})
+	require.NoError(t, err)
 	members := f.GetCommittee(1).Directory.NodeKeys
 	for _, id := range members[responsesPerShard:] {
 		require.NoError(t, f.receiveMessage(id, &message{}))

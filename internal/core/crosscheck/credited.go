@@ -1,6 +1,7 @@
 package crosscheck
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,8 +14,10 @@ const maxScannedBlocks = 4096
 // creditedHeaders holds, by source shard, the newest header that a finalized slice carried, or nil.
 type creditedHeaders []*protocol.CertifiedHeader
 
+// pickHigher returns the header of the later view. A block that a restart ceremony has abandoned can have the greater height.
 func pickHigher(first, second *protocol.CertifiedHeader) *protocol.CertifiedHeader {
-	if first == nil || (second != nil && second.Header.Height > first.Header.Height) {
+	if first == nil || (second != nil && cmp.Or(cmp.Compare(second.Header.Epoch, first.Header.Epoch),
+		cmp.Compare(second.Certificate.Vote.View, first.Certificate.Vote.View)) > 0) {
 		return second
 	}
 	return first

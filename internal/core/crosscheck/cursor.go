@@ -5,13 +5,15 @@ import (
 
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/ceremony"
 )
 
-// RequireCursors makes the query go on until each other shard has proved its channel in a block from since[shard] or later.
-func (c *Checker) RequireCursors(since []protocol.Timestamp) { c.cursorsSince = since }
+// RequireCursors makes the query go on until each other shard has recorded order, and has proved its channel in a block that is
+// not older than order. Any block of one of its StalledShards suffices.
+func (c *Checker) RequireCursors(order *ceremony.Order) { c.ownOrder = newOrderRecord(order) }
 
 // GetCursor returns the newest proved record that shard keeps of its channel with this shard. It is nil until a quorum of that
-// shard has responded, which includes a holder of each of its final blocks. See RequireCursors.
+// shard has recorded the order, which includes a holder of each of its final blocks. See RequireCursors.
 func (c *Checker) GetCursor(shard protocol.ShardID) *protocol.Channel {
 	q := &c.query
 	if !q.isStarted || q.cursors[shard] == nil ||
@@ -23,11 +25,12 @@ func (c *Checker) GetCursor(shard protocol.ShardID) *protocol.Channel {
 
 // recordCursor ignores a cursor, which may be nil, that is too old or whose committee is unknown.
 func (c *Checker) recordCursor(shard protocol.ShardID, cursor *Cursor) error {
-	if c.cursorsSince == nil || cursor == nil || shard == c.shard {
+	if c.ownOrder == nil || cursor == nil || shard == c.shard {
 		return nil
 	}
 	known, header := c.query.cursors[shard], &cursor.Tip.Header
-	if header.Time < c.cursorsSince[shard] || (known != nil && known.Tip.Header.Height >= header.Height) {
+	isTooOld := header.Time < c.ownOrder.IssuedAt && !slices.Contains(c.ownOrder.StalledShards, shard)
+	if isTooOld || (known != nil && known.Tip.Header.Height >= header.Height) {
 		return nil
 	}
 	isVerified, err := c.verifyCursor(shard, cursor)

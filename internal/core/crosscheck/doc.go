@@ -12,7 +12,8 @@
 //     signature, has any effect. An invalid, old or missing response can only withhold one. The exception is a claim of
 //     a later epoch, which holds until a third of the claimant's shard denies it.
 //   - Evidence of a fork verifies by itself, and a halt lasts until the operator removes its file.
-//   - A restart ceremony resolves every earlier fork of its epoch, for the nodes that have committed a block after it.
+//   - A restart ceremony resolves every earlier fork, for the nodes that have its order or a block after it.
+//   - A validator that has confirmed another shard's order refuses the slices that it may abandon, also after a restart.
 //   - Each peer has at most one message in progress.
 //
 // The package is deterministic, and every method must be called on the event loop.

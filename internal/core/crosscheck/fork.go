@@ -3,6 +3,8 @@ package crosscheck
 import (
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/health"
@@ -46,13 +48,13 @@ func (c *Checker) loadEvidence() error {
 	return nil
 }
 
-// saveEvidence runs off the loop.
-func (c *Checker) saveEvidence() error {
-	log, _, err := store.OpenLog(c.config.FS, c.getEvidencePath())
+// rewriteLog runs off the loop.
+func (c *Checker) rewriteLog(path string, records [][]byte) error {
+	log, _, err := store.OpenLog(c.config.FS, path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(log.Rewrite([][]byte{codec.Encode(c.evidence)}), log.Abandon())
+	return errors.Join(log.Rewrite(records), log.Abandon())
 }
 
 // compareHeader checks an unverified header, which may be nil, against the local chain. Signatures are verified only if
@@ -82,6 +84,9 @@ func (c *Checker) compareHeader(source peer.ID, shown *protocol.CertifiedHeader)
 // handleEvidence ignores evidence of another epoch, since the keys of a past one may have leaked. A halted peer repeats its
 // evidence, so that of a resolved fork is verified only once.
 func (c *Checker) handleEvidence(source peer.ID, evidence *Evidence) error {
+	if record := c.findResolvingOrder(evidence); record != nil {
+		c.sendMessage(source, &message{epoch: math.MaxUint64, order: record.Order}) // It responds to no request.
+	}
 	document := c.getDocument()
 	if evidence.First.Certified.Header.Epoch != document.Epoch || (c.abandonedPeers[source] && c.isResolved(evidence)) {
 		return nil
@@ -93,10 +98,29 @@ func (c *Checker) handleEvidence(source peer.ID, evidence *Evidence) error {
 	return err
 }
 
-// isResolved reports whether a restart ceremony lies between a certificate of evidence and the tip. The union has then chosen
-// this node's branch, and only the nodes of the other one halt.
+// findResolvingOrder returns the newest order of this shard that was written after a block of evidence, or nil.
+func (c *Checker) findResolvingOrder(evidence *Evidence) *orderRecord {
+	first, second := &evidence.First.Certified.Header, &evidence.Second.Certified.Header
+	for _, record := range slices.Backward(c.orders) {
+		if record.Shard == c.shard && record.Epoch <= first.Epoch && min(first.Time, second.Time) < record.IssuedAt &&
+			!c.tickedAt.Before(record.IssuedAt.Time()) {
+			return record
+		}
+	}
+	return nil
+}
+
+// isResolved reports whether the union has decided the fork of evidence by a restart order, and not against this node's tip. A node
+// without the order, or a shard whose block time is ahead, recognizes the ceremony by the jump of the view.
 func (c *Checker) isResolved(evidence *Evidence) bool {
 	tip, first, second := c.config.Chain.Tip(), &evidence.First.Certified, &evidence.Second.Certified
+	if record := c.findResolvingOrder(evidence); record != nil {
+		isTipAbandoned := tip != nil && (tip.Header == first.Header || tip.Header == second.Header) &&
+			tip.Header.Time < record.IssuedAt && max(first.Header.Time, second.Header.Time) >= record.IssuedAt
+		if !isTipAbandoned {
+			return true
+		}
+	}
 	return tip != nil && tip.Header.Epoch == first.Header.Epoch &&
 		ceremony.IsRestartBetween(min(first.Certificate.Vote.View, second.Certificate.Vote.View), tip.Certificate.Vote.View)
 }
@@ -119,15 +143,17 @@ func (c *Checker) haltNode(source peer.ID, evidence *Evidence) {
 
 // publishEvidence sends the evidence to the shard's nodes, and stores it until that succeeds.
 func (c *Checker) publishEvidence() {
-	for _, id := range c.listLocalPeers() {
-		c.sendMessage(id, &message{evidence: c.evidence})
+	if c.findResolvingOrder(c.evidence) == nil { // Otherwise it would halt the new nodes, which lack that order.
+		for _, id := range c.listLocalPeers() {
+			c.sendMessage(id, &message{evidence: c.evidence})
+		}
 	}
 	if c.isEvidenceSaved || c.isSaving {
 		return
 	}
 	c.isSaving = true
 	var err error
-	c.config.Executor.Go(func() { err = c.saveEvidence() }, func(time.Time) {
+	c.config.Executor.Go(func() { err = c.rewriteLog(c.getEvidencePath(), [][]byte{codec.Encode(c.evidence)}) }, func(time.Time) {
 		c.isSaving, c.isEvidenceSaved = false, err == nil
 		if err != nil {
 			c.config.Logger.Error("cannot store the evidence of a fork", "error", err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/ceremony"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
@@ -24,7 +25,7 @@ func encodeTag(tag codec.Tag) []byte {
 // IsMessage reports whether a payload of peer.TopicDirectory belongs to this package.
 func IsMessage(payload []byte) bool { return bytes.HasPrefix(payload, messagePrefix) }
 
-// message is a request, a response or a report of a fork. All of it is about the requester's shard.
+// message is a request, a response or a report of a fork. Its headers are of the requester's shard.
 type message struct {
 	isRequest bool
 	epoch     uint64 // The epoch whose committee the requester can verify.
@@ -35,6 +36,10 @@ type message struct {
 	// survey is only in a request, and surveyEntries in its response. header is then the highest that the responder has verified.
 	survey        *surveyRequest
 	surveyEntries *surveyEntries
+	// order is passed on within a shard. Another shard records it, or revokes it if it is that shard's own.
+	order *ceremony.Order
+	// recordedOrderHash confirms that the order of the request is durable, and revokedOrderHash that it has not taken effect.
+	recordedOrderHash, revokedOrderHash *protocol.Hash
 }
 
 func (m *message) Code(c *codec.Codec) {
@@ -46,6 +51,9 @@ func (m *message) Code(c *codec.Codec) {
 	codec.Optional(c, &m.evidence, (*Evidence).Code)
 	codec.Optional(c, &m.survey, (*surveyRequest).code)
 	codec.Optional(c, &m.surveyEntries, (*surveyEntries).code)
+	codec.Optional(c, &m.order, (*ceremony.Order).Code)
+	codec.Optional(c, &m.recordedOrderHash, (*protocol.Hash).Code)
+	codec.Optional(c, &m.revokedOrderHash, (*protocol.Hash).Code)
 }
 
 // Cursor is another shard's certified record of its channel with this shard.

@@ -57,13 +57,13 @@ func (c *Checker) listAwaitedPeers() []peer.ID {
 		members := c.config.Directory.GetCommittee(shard).Directory.NodeKeys
 		switch requiredCount := min(responsesPerShard, len(members)); {
 		case shard == c.shard:
-		case c.cursorsSince != nil && c.GetCursor(shard) == nil:
+		case c.ownOrder != nil && c.GetCursor(shard) == nil:
 			awaited = append(awaited, members...)
 		case q.claimingShards[shard] && !q.isSuccessorProved: // The directory may verify a claimant's cursor by now.
 			awaited = append(awaited, slices.DeleteFunc(slices.Clone(members), func(id peer.ID) bool {
 				return hasResponded(id) && !q.successorClaims[id]
 			})...)
-		case c.cursorsSince == nil && responseCount < requiredCount:
+		case c.ownOrder == nil && responseCount < requiredCount:
 			for offset := range requiredCount {
 				awaited = append(awaited, members[((selfIndex+q.attemptCount)*responsesPerShard+offset)%len(members)])
 			}
@@ -80,9 +80,13 @@ func (c *Checker) tickQuery(now time.Time) time.Time {
 	if now.Before(q.sendAt) {
 		return q.sendAt
 	}
+	request := c.buildRequest()
+	if c.ownOrder != nil {
+		request.order = c.ownOrder.Order
+	}
 	for _, id := range c.listAwaitedPeers() {
 		q.recipients[id] = true
-		c.sendRequest(id)
+		c.sendMessage(id, request)
 	}
 	if c.aheadHeader != nil { // A download can end early, as after a snapshot.
 		for _, source := range q.aheadSources {
@@ -125,8 +129,11 @@ func (c *Checker) handleResponse(now time.Time, from peer.ID, shard protocol.Sha
 	if err != nil {
 		return err
 	}
-	if isAhead {
+	if isAhead && !slices.Contains(q.aheadSources, from) {
 		q.aheadSources = append(q.aheadSources, from)
+	}
+	if hash := response.recordedOrderHash; shard != c.shard && c.ownOrder != nil && (hash == nil || *hash != c.ownOrder.hash) {
+		return nil // It can still vote for a slice that this response does not show.
 	}
 	q.responders = append(q.responders, from)
 	q.remoteCounts[shard]++

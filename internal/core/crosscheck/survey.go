@@ -165,7 +165,8 @@ func (c *Checker) listSurveyEntries(now time.Time, peers []peer.ID, needsArchive
 			addEntry(surveyEntry{holder: holder{id: id}})
 			continue
 		}
-		addEntry(surveyEntry{holder: holder{id: id}, isCovered: response.height == height || (response.height < height && !c.isOwnMember(id))})
+		isCovered := response.height == height || (response.height < height && !c.isOwnMember(id))
+		addEntry(surveyEntry{holder: holder{id: id}, isCovered: isCovered})
 		for _, entry := range response.entries {
 			entry.hopCount = min(entry.hopCount, maxSurveyHops) + 1
 			addEntry(entry)

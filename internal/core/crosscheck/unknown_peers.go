@@ -22,7 +22,7 @@ type unknownPeers struct {
 
 // handleUnknownPeer takes a final header above the tip from any sender, while a survey is running.
 func (c *Checker) handleUnknownPeer(now time.Time, from peer.ID, payload []byte) error {
-	if !c.survey.isActive(now) || !c.unknownPeers.limiter.AllowN(now, 1) {
+	if c.evidence != nil || !c.survey.isActive(now) || !c.unknownPeers.limiter.AllowN(now, 1) {
 		return nil
 	}
 	var received message

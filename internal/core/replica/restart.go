@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -22,13 +23,7 @@ func (r *Replica) prepareRestart() (*consensus.Restart, error) {
 	case order.IssuedAt <= 0 || order.IssuedAt > consensus.MaxRestartTime:
 		return nil, fmt.Errorf("issued_at_us of the restart order is %d, expected 1 to %d", order.IssuedAt, int64(consensus.MaxRestartTime))
 	}
-	cursorsSince := make([]protocol.Timestamp, len(r.chain.GetCommitted().Channels))
-	for shard := range cursorsSince {
-		if !slices.Contains(order.StalledShards, protocol.ShardID(shard)) {
-			cursorsSince[shard] = order.IssuedAt
-		}
-	}
-	r.checker.RequireCursors(cursorsSince)
+	r.checker.RequireCursors(order)
 	view := consensus.GetRestartView(order.IssuedAt)
 	return &consensus.Restart{Epoch: order.Epoch, View: view, BlockView: order.BlockView, BlockHash: order.BlockHash}, nil
 }
@@ -78,7 +73,7 @@ func (a *application) CheckRestart(now time.Time) error {
 	if expected != order.BlockHash {
 		return fmt.Errorf("the order names block %s, but restart_block of this validator is %s", order.BlockHash, expected)
 	}
-	if err := order.CheckSurvey(a.surveyHolders(now)); err != nil {
+	if err := cmp.Or(a.checker.CheckOwnOrder(), order.CheckSurvey(a.surveyHolders(now))); err != nil {
 		return err
 	}
 	if err := a.chain.MoveHead(order.BlockHash); err != nil {
@@ -89,11 +84,21 @@ func (a *application) CheckRestart(now time.Time) error {
 		switch shard := protocol.ShardID(index); {
 		case shard == head.Header.Shard:
 		case a.checker.GetCursor(shard) == nil:
-			return fmt.Errorf("it waits for shard %d to prove its cursor in a block that is newer than the order", shard)
+			return fmt.Errorf("it waits for shard %d to prove its cursor in a block after the order, and to record the order", shard)
 		case own.Inbox.Size > a.checker.GetCursor(shard).Outbox.Size:
 			return fmt.Errorf("it waits for shard %d, which lacks a block whose transfers this shard has credited", shard)
 		case isCursorAhead(a.checker.GetCursor(shard), &own, head.Committee.Document.Epoch):
 			return fmt.Errorf("shard %d has accepted a certified block that is missing, and the shard does not continue without it", shard)
+		}
+	}
+	return nil
+}
+
+// checkSliceSources refuses a proposal with a slice that a restart order of its shard may abandon.
+func (a *application) checkSliceSources(proposed []protocol.Slice) error {
+	for index := range proposed {
+		if source := &proposed[index].Source; a.checker.IsAbandoned(source) {
+			return fmt.Errorf("the slice of shard %d at height %d precedes a restart order", source.Header.Shard, source.Header.Height)
 		}
 	}
 	return nil

@@ -40,7 +40,7 @@ func TestCeremonyNeedsAQuorumAndSurvivesRestarts(t *testing.T) {
 		s.restartWithOrder(order, s.validators[:2]...)
 		s.RunFor(4 * time.Second)
 		require.Len(t, s.history, height)
-		require.Contains(t, s.validators[0].describeConditions(), "has signed, and waits")
+		require.Contains(t, s.validators[0].describeConditions(), "has consented, and waits")
 	}
 	s.restartWithOrder(order, s.validators[2])
 	s.RunFor(4 * time.Second)

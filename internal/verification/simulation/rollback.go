@@ -108,12 +108,16 @@ func (s *shard) holdCeremony() {
 	}
 }
 
-// proposeRestart returns the order of a random validator, which names the nodes that it does not hear as lost.
+// proposeRestart returns the order of a random validator.
 func (s *shard) proposeRestart() *ceremony.Order {
-	proposer := drawElement(s.random, s.validators...)
-	status := proposer.process.replica.GetStatus(proposer.getTime())
+	return drawElement(s.random, s.validators...).proposeRestart()
+}
+
+// proposeRestart returns an order that names the nodes that h does not hear as lost.
+func (h *host) proposeRestart() *ceremony.Order {
+	s, status := h.shard, h.process.replica.GetStatus(h.getTime())
 	return &ceremony.Order{Content: ceremony.Content{
-		Network: s.networkID, Shard: s.id, Epoch: status.Epoch, IssuedAt: protocol.NewTimestamp(proposer.getTime()),
+		Network: s.networkID, Shard: s.id, Epoch: status.Epoch, IssuedAt: protocol.NewTimestamp(h.getTime()),
 		BlockView: status.NotarizedView, BlockHash: status.RestartBlock, LostNodes: status.AbsentNodes,
 	}}
 }

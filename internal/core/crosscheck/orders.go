@@ -1,0 +1,170 @@
+package crosscheck
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/core/consensus"
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/storage/store"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/ceremony"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	// OrdersFileName is the store.Log in the signer directory that holds the restart orders that this node has been shown.
+	OrdersFileName = "restarts.log"
+	// maxOrdersPerShard bounds the recorded orders. The oldest is dropped.
+	maxOrdersPerShard = 16
+)
+
+// orderRecord is a restart order of any shard that the union has approved. The nodes of a shard pass their records on to each other.
+type orderRecord struct {
+	*ceremony.Order
+	hash    protocol.Hash // Of the content.
+	view    uint64
+	isSaved bool
+	revocation
+	lostNodeChecks
+}
+
+func newOrderRecord(order *ceremony.Order) *orderRecord {
+	return &orderRecord{
+		Order: order, hash: protocol.HashValue(&order.Content), view: consensus.GetRestartView(order.IssuedAt),
+		lostNodeChecks: lostNodeChecks{requestedAt: map[peer.ID]time.Time{}},
+	}
+}
+
+func (c *Checker) findOrder(hash protocol.Hash) *orderRecord {
+	if index := slices.IndexFunc(c.orders, func(record *orderRecord) bool { return record.hash == hash }); index >= 0 {
+		return c.orders[index]
+	}
+	return nil
+}
+
+// isObsolete reports whether record is of another shard, and of an epoch whose slices the ledger no longer accepts.
+func (c *Checker) isObsolete(record *orderRecord) bool {
+	return record.Shard != c.shard && c.config.Chain.GetCommitted().Channels[record.Shard].PeerEpoch > record.Epoch
+}
+
+func (c *Checker) isOwnNetwork(order *ceremony.Order) bool {
+	return order.Network == c.network && int(order.Shard) < len(c.credited)
+}
+
+// recordOrder returns the record of order. It returns nil if order is nil, obsolete or not approved by this shard's union.
+func (c *Checker) recordOrder(now time.Time, order *ceremony.Order) *orderRecord {
+	if order == nil || !c.isOwnNetwork(order) {
+		return nil
+	}
+	record := newOrderRecord(order)
+	if known := c.findOrder(record.hash); known != nil {
+		return known
+	}
+	ofShard := slices.DeleteFunc(slices.Clone(c.orders), func(known *orderRecord) bool { return known.Shard != order.Shard })
+	isFull := len(ofShard) >= maxOrdersPerShard
+	if c.isObsolete(record) || (isFull && record.view <= ofShard[0].view) ||
+		order.VerifyApprovals(&c.config.Chain.GetCommitted().Registry.Union) != nil {
+		return nil
+	}
+	c.orders = slices.DeleteFunc(c.orders, func(known *orderRecord) bool { return c.isObsolete(known) || (isFull && known == ofShard[0]) })
+	c.orders = append(c.orders, record)
+	slices.SortStableFunc(c.orders, func(first, second *orderRecord) int { return cmp.Compare(first.view, second.view) })
+	c.config.Logger.Info("recording a restart order", "shard", order.Shard, "epoch", order.Epoch, "view", record.view)
+	if order.Shard != c.shard && c.config.DiscardSlices != nil {
+		// A buffered header still proves a final block to the ceremony.
+		if buffered := c.config.GetBufferedHeader(order.Shard); buffered != nil && buffered.Header.Epoch == order.Epoch {
+			c.credited[order.Shard] = pickHigher(c.credited[order.Shard], new(*buffered))
+		}
+		c.config.DiscardSlices(now, order.Shard)
+	}
+	c.saveOrders()
+	return record
+}
+
+// drawOrder returns a random order to pass on, or nil.
+func (c *Checker) drawOrder() *ceremony.Order {
+	current := slices.DeleteFunc(slices.Clone(c.orders), func(record *orderRecord) bool { return record.isRevoked || c.isObsolete(record) })
+	if len(current) == 0 {
+		return nil
+	}
+	return current[c.config.Random.IntN(len(current))].Order
+}
+
+// maintainOrders runs once per retry.MaxTimeout.
+func (c *Checker) maintainOrders(now time.Time) {
+	if c.ownOrder != nil && c.ownOrder.Epoch < c.getDocument().Epoch {
+		c.ownOrder = nil
+	} else if c.ownOrder != nil {
+		c.recordOrder(now, c.ownOrder.Order)
+	}
+	c.saveOrders()
+	c.requestRevocations()
+}
+
+// CheckOwnOrder returns why the order of RequireCursors is not durable, or conflicts with an earlier one. It requires that
+// the epoch of that order has not ended.
+func (c *Checker) CheckOwnOrder() error {
+	own := c.findOrder(c.ownOrder.hash)
+	if own == nil || !own.isSaved {
+		return fmt.Errorf("it is not yet stored in %s", c.getOrdersPath())
+	}
+	for _, other := range c.orders {
+		if other.Shard == own.Shard && other.view == own.view && (other.BlockView != own.BlockView || other.BlockHash != own.BlockHash) {
+			return fmt.Errorf("an order of the same millisecond names block %s, so a new order is needed", other.BlockHash)
+		}
+	}
+	return nil
+}
+
+func (c *Checker) getOrdersPath() string {
+	return c.config.FS.PathJoin(c.config.SignerDirectory, OrdersFileName)
+}
+
+// loadOrders treats a damaged file like a lost one, whose orders the peers supply.
+func (c *Checker) loadOrders() error {
+	log, records, err := store.OpenLog(c.config.FS, c.getOrdersPath())
+	if errors.Is(err, store.ErrDamaged) {
+		c.config.Logger.Error("discarding the damaged record of restart orders", "error", err)
+		return c.config.FS.RemoveAll(c.getOrdersPath())
+	} else if err == nil {
+		err = log.Abandon()
+	}
+	for index := 0; err == nil && index < len(records); index++ {
+		order := new(ceremony.Order)
+		if err = codec.Decode(records[index], order); err == nil && c.isOwnNetwork(order) {
+			record := newOrderRecord(order)
+			record.isSaved, c.orders = true, append(c.orders, record)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("read the restart orders in %s: %w", c.getOrdersPath(), err)
+	}
+	return nil
+}
+
+// saveOrders starts a write unless one is running or every record is durable.
+func (c *Checker) saveOrders() {
+	if c.isSavingOrders || !slices.ContainsFunc(c.orders, func(record *orderRecord) bool { return !record.isSaved }) {
+		return
+	}
+	c.isSavingOrders = true
+	saved, records := slices.Clone(c.orders), make([][]byte, len(c.orders))
+	for index, record := range saved {
+		records[index] = codec.Encode(record.Order)
+	}
+	var err error
+	c.config.Executor.Go(func() { err = c.rewriteLog(c.getOrdersPath(), records) }, func(time.Time) {
+		c.isSavingOrders = false
+		if err != nil {
+			c.config.Logger.Error("cannot store the restart orders", "error", err)
+			return
+		}
+		for _, record := range saved {
+			record.isSaved = true
+		}
+	})
+}

@@ -1,0 +1,103 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/ceremony"
+)
+
+func (h *host) getChannel(peerShard protocol.ShardID) protocol.Channel {
+	return h.process.replica.Chain().GetCommitted().Channels[peerShard]
+}
+
+// requireCreditedOutbox expects that the first validator of destination soon has credited exactly the outbox of source.
+func requireCreditedOutbox(t *testing.T, source, destination *shard, minSize uint64) {
+	t.Helper()
+	for range 500 { // RunUntil would stop at the violation of a reverted block.
+		source.RunFor(10 * time.Millisecond)
+		outbox := source.validators[0].getChannel(destination.id).Outbox
+		if outbox.Size >= minSize && outbox == destination.validators[0].getChannel(source.id).Inbox {
+			return
+		}
+	}
+	require.Fail(t, "the inbox differs from the outbox")
+}
+
+func TestSliceThatAnAbsentValidatorHasBufferedIsNotCreditedAfterTheCeremony(t *testing.T) {
+	t.Parallel()
+	s := startQuietWorld(t, 13, 24*time.Hour)
+	other := s.shards[1]
+	relayer, isPartitioned, isPaused, isSourceSilent := other.validators[3], true, false, false
+	s.network.addRule(disasterPeriod, func(from, to *host) time.Duration {
+		hasRelayer, isRemote := from == relayer || to == relayer, from.shard != to.shard
+		if (isPartitioned && hasRelayer != isRemote) || (isPaused && hasRelayer) || (isSourceSilent && isRemote) {
+			return dropMessage
+		}
+		return 0
+	})
+	s.RunFor(time.Second)
+	s.rollBackAfter(4 * time.Second)
+	s.cutOffHost(s.gateways[0], disasterPeriod) // No new transfer replaces the abandoned ones.
+	isPartitioned, isPaused = false, true
+	s.RunFor(4 * time.Second)
+	keptOutbox, height := s.validators[0].getChannel(other.id).Outbox, s.validators[0].getHeight()
+	require.Greater(t, s.gateways[0].getChannel(other.id).Outbox.Size, keptOutbox.Size)
+	order := s.proposeRestart()
+	order.Approve(s.unionKey)
+	s.restartWithOrder(order, s.validators...)
+	s.RunFor(5 * time.Second)
+	require.Greater(t, s.validators[0].getHeight(), height+2)
+	for _, h := range other.validators[:3] { // Their record of the order is durable.
+		h.cutPower(time.Millisecond)
+	}
+	isPaused, isSourceSilent = false, true
+	s.RunFor(8 * time.Second)
+	isSourceSilent = false
+	requireCreditedOutbox(t, s, other, keptOutbox.Size)
+	assert.InDelta(t, other.validators[0].getHeight(), relayer.getHeight(), 2)
+}
+
+func TestOrderThatNeverTookEffectDoesNotBlockCredits(t *testing.T) {
+	for _, epochDuration := range []time.Duration{2 * time.Second, 24 * time.Hour} {
+		t.Run(epochDuration.String(), func(t *testing.T) {
+			t.Parallel()
+			s, order := stallUntilIntactValidatorReturns(t, epochDuration)
+			s.restartWithOrder(order, s.validators[0])
+			s.RunFor(7 * time.Second)
+			requireCreditedOutbox(t, s, s.shards[1], s.validators[0].getChannel(1).Outbox.Size+1)
+			require.Nil(t, s.violation)
+		})
+	}
+}
+
+// stallUntilIntactValidatorReturns returns an approved order that names the last validator as lost, 4 s before it returns with the
+// second complete vote log.
+func stallUntilIntactValidatorReturns(t *testing.T, epochDuration time.Duration) (*shard, *ceremony.Order) {
+	t.Helper()
+	s := startQuietWorld(t, 14, epochDuration)
+	s.cutOffHost(s.validators[3], 7*time.Second)
+	for index, h := range s.validators {
+		h.restartProcess(time.Millisecond)
+		h.disk.needsRestoredFlag = index < 2
+	}
+	s.requireNoVotes(t, 3*time.Second)
+	order := s.validators[0].proposeRestart()
+	require.Equal(t, []protocol.PublicKey{s.validators[3].id}, order.LostNodes)
+	order.Approve(s.unionKey)
+	return s, order
+}
+
+func TestShardResumesAfterHalfOfItsStakeHasStartedWithAnOrder(t *testing.T) {
+	t.Parallel()
+	s, order := stallUntilIntactValidatorReturns(t, 24*time.Hour)
+	height := len(s.history)
+	s.restartWithOrder(order, s.validators[:2]...)
+	s.RunFor(4*time.Second + certificationLimit)
+	require.Nil(t, s.violation)
+	assert.Greater(t, len(s.history), height+2)
+}

@@ -1,0 +1,159 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/core/consensus"
+	"github.com/nalora/nalora/internal/core/health"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/ceremony"
+)
+
+// abandonBlocksOf rolls every other node of the shard back by duration, and starts a ceremony that names lost. That node stays
+// cut off until reconnectNode is called.
+func (s *shard) abandonBlocksOf(lost *host, duration time.Duration) (_ *ceremony.Order, reconnectNode func()) {
+	var validators, others []*host
+	for _, h := range s.hosts {
+		if h.shard == s && h != lost {
+			others = append(others, h)
+			if !h.isGateway() {
+				validators = append(validators, h)
+			}
+		}
+	}
+	s.injectIsolation(duration + time.Second)
+	s.RunFor(500 * time.Millisecond)
+	for _, h := range others {
+		h.disk.backup = cloneDisk(h.disk.memory, false)
+	}
+	s.RunFor(duration)
+	isCutOff := true
+	s.network.addRule(disasterPeriod, func(from, to *host) time.Duration {
+		if isCutOff && (from == lost || to == lost) {
+			return dropMessage
+		}
+		return 0
+	})
+	for _, h := range others {
+		h.restartOrder = nil
+		h.restartProcess(time.Second)
+		h.loseDisk(diskRestored)
+	}
+	s.RunFor(4 * time.Second)
+	order := validators[0].proposeRestart()
+	order.Approve(s.unionKey)
+	s.restartWithOrder(order, validators...)
+	s.RunFor(500 * time.Millisecond)
+	return order, func() { isCutOff = false }
+}
+
+// requireProgress expects that hosts commit further blocks and report no condition.
+func (s *shard) requireProgress(t *testing.T, hosts ...*host) {
+	t.Helper()
+	s.RunFor(5 * time.Second)
+	height := hosts[0].getHeight()
+	s.RunFor(certificationLimit)
+	for _, h := range hosts {
+		require.Empty(t, h.listConditionCodes(), h)
+		require.Greater(t, h.getHeight(), height, h)
+	}
+}
+
+func TestNodeThatReturnsJustAfterTheCeremonysQuorumHaltsAlone(t *testing.T) {
+	t.Parallel()
+	s := startQuietWorld(t, 15, 24*time.Hour)
+	order, reconnectNode := s.abandonBlocksOf(s.gateways[0], 2*time.Second)
+	first, restartView := s.validators[0], consensus.GetRestartView(order.IssuedAt)
+	for step := 0; first.process.replica.GetStatus(first.getTime()).View <= restartView; step++ {
+		require.Less(t, step, 5000)
+		s.RunFor(time.Millisecond)
+	}
+	reconnectNode()
+	s.network.addRule(4*time.Second, func(from, to *host) time.Duration { // The first new block is late.
+		if from.shard == s && !from.isGateway() && !to.isGateway() {
+			return dropMessage
+		}
+		return 0
+	})
+	s.RunFor(4 * time.Second)
+	s.requireProgress(t, s.validators...)
+	assert.Equal(t, []health.Code{health.CodeFork}, s.gateways[0].listConditionCodes())
+}
+
+func TestSecondOrderWithinAMinuteResolvesAFork(t *testing.T) {
+	t.Parallel()
+	s, order := stallByRestoredFlag(t)
+	order.Approve(s.unionKey)
+	s.restartWithOrder(order, s.validators...)
+	s.RunFor(4 * time.Second)
+	_, reconnectNode := s.abandonBlocksOf(s.gateways[0], 2*time.Second)
+	s.RunFor(4 * time.Second)
+	reconnectNode()
+	s.requireProgress(t, s.validators...)
+	require.Equal(t, []health.Code{health.CodeFork}, s.gateways[0].listConditionCodes())
+}
+
+func TestResolvedForkDoesNotHaltAValidatorThatSyncsFromAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	s := startQuietWorld(t, 15, 24*time.Hour)
+	_, reconnectNode := s.abandonBlocksOf(s.gateways[0], 2*time.Second)
+	s.RunFor(4 * time.Second)
+	reconnectNode()
+	s.RunFor(4 * time.Second)
+	require.Equal(t, []health.Code{health.CodeFork}, s.gateways[0].listConditionCodes())
+	wiped := s.validators[0]
+	wiped.restartOrder = nil
+	wiped.restartProcess(time.Millisecond)
+	wiped.loseDisk(diskEmpty)
+	s.network.addRule(2*time.Second, func(from, to *host) time.Duration { // It hears the halted gateway first.
+		if to == wiped && !from.isGateway() {
+			return dropMessage
+		}
+		return 0
+	})
+	s.RunFor(2 * time.Second)
+	s.requireProgress(t, s.validators...)
+}
+
+func TestNodeThatReturnsWithAnAbandonedEpochDoesNotStopTheShard(t *testing.T) {
+	for name, selectHost := range map[string]func(*shard) *host{
+		"member": func(s *shard) *host { return s.validators[3] }, "gateway": func(s *shard) *host { return s.gateways[0] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startQuietWorld(t, 16, 28*time.Second)
+			s.RunFor(22 * time.Second)
+			lost, first := selectHost(s), s.validators[0]
+			order, reconnectNode := s.abandonBlocksOf(lost, 8*time.Second)
+			s.RunFor(3 * time.Second)
+			for _, h := range []*host{lost, first} {
+				require.Equal(t, order.Epoch+1, h.process.replica.Chain().Tip().Header.Epoch)
+			}
+			s.network.addRule(2*time.Second, func(_, to *host) time.Duration { // It is heard before it learns of the fork.
+				if to == lost {
+					return dropMessage
+				}
+				return 0
+			})
+			reconnectNode()
+			s.requireProgress(t, s.validators[:3]...)
+		})
+	}
+}
+
+func TestValidatorsRefuseASecondOrderOfTheSameMillisecond(t *testing.T) {
+	t.Parallel()
+	s, order := stallByRestoredFlag(t)
+	first := *order
+	first.BlockHash = protocol.Hash{1}
+	for _, started := range []*ceremony.Order{&first, order} {
+		started.Approve(s.unionKey)
+		s.restartWithOrder(started, s.validators...)
+		s.requireNoVotes(t, 3*time.Second)
+	}
+	assert.Contains(t, s.validators[0].describeConditions(), "same millisecond")
+}
