@@ -81,6 +81,11 @@ func (s *Store) NewReaderAfter(searchedHeight, height uint64) *Reader {
 // HasColdStore reports whether NewColdReader may be called.
 func (s *Store) HasColdStore() bool { return s.config.NewColdReader != nil }
 
+// isHistoryArchived reports whether the cold store has every receipt that may be deleted, and those that a retention deleted before.
+func (s *Store) isHistoryArchived() bool {
+	return s.config.FindUnarchivedHeight != nil && s.config.GetFirstHeight() <= s.config.FindUnarchivedHeight()
+}
+
 // SetPageDeadline lets ListEntries and ListKeys return part of their result, instead of waiting for the cold store after deadline.
 func (r *Reader) SetPageDeadline(deadline time.Time) {
 	if r.cold != nil {
@@ -132,6 +137,9 @@ func (r *Reader) findCold(missErr error, search func() (*coldstore.Entry, error)
 // fillColdEntries replaces the empty matches and the anchors, of which matches has at least one, with archived entries.
 func (r *Reader) fillColdEntries(account protocol.Address, firstSequence uint64, matches []Match) ([]Match, error) {
 	begin, end := slices.IndexFunc(matches, func(match Match) bool { return match.IsAnchor() }), len(matches)
+	if begin+1 < end && matches[begin].Receipt != nil && matches[begin+1].IsAnchor() { // The cold store can lack an anchor's block.
+		begin++
+	}
 	for !matches[end-1].IsAnchor() {
 		end--
 	}

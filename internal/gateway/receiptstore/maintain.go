@@ -62,7 +62,8 @@ func (s *Store) flushWithRetention() (isFinished bool, _ error) {
 // flushAndDelete gives up the heights below firstHeight, and deletes the log below floor.
 // The blocks there from copiedHeight on have a copy.
 func (s *Store) flushAndDelete(firstHeight, copiedHeight uint64, floor store.Position) (err error) {
-	if !s.HasColdStore() {
+	isArchived := s.isHistoryArchived()
+	if !isArchived {
 		floor, err = s.keepAnchors(floor, copiedHeight)
 	}
 	if errors.Is(s.checkRead(err), store.ErrDamaged) {
@@ -82,7 +83,7 @@ func (s *Store) flushAndDelete(firstHeight, copiedHeight uint64, floor store.Pos
 	s.storeMutex.Lock()
 	s.unflushedCount -= frozenCount
 	s.storeMutex.Unlock()
-	if err := s.log.RemoveBefore(floor); err != nil || s.config.NewColdReader == nil {
+	if err := s.log.RemoveBefore(floor); err != nil || !isArchived {
 		return err
 	}
 	return s.keys.removeExpired(floor, s.log.GetEnd())

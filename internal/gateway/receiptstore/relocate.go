@@ -49,7 +49,7 @@ func (s *Store) hasBlockedGarbage(firstHeight uint64) bool {
 	}
 	floor := min(max(s.getFloor(), bounds.Begin), bounds.End)
 	garbageBytes := floor - bounds.Begin
-	if keyBounds := s.keys.log.GetBounds(); s.HasColdStore() {
+	if keyBounds := s.keys.log.GetBounds(); s.isHistoryArchived() {
 		garbageBytes += keyBounds.End - keyBounds.Begin
 	}
 	return (len(stored.heights) > 0 && stored.heights[0].Begin < firstHeight) ||
@@ -84,7 +84,7 @@ func (s *Store) relocateBlocks(firstHeight uint64) error {
 	} else if !errors.Is(err, errStepFinished) {
 		return err
 	}
-	if !s.HasColdStore() {
+	if !s.isHistoryArchived() {
 		return nil
 	}
 	_, err = s.keys.log.Append(new(keyRecord)) // It starts a new file if the newest one is full, which can then be deleted.

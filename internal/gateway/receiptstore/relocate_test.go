@@ -23,6 +23,7 @@ func forEachDeletionMode(t *testing.T, test func(t *testing.T, config Config, di
 			}
 			if hasColdStore {
 				config.NewColdReader = func(context.Context, uint64) *coldstore.Reader { return nil }
+				config.FindUnarchivedHeight = config.GetFirstHeight
 			}
 			test(t, config, disk, &firstHeight)
 		})

@@ -50,9 +50,12 @@ type Config struct {
 	Budget store.Budget
 	// GetFirstHeight, if set, returns the lowest height to keep. Sync calls it, and deletes older receipts.
 	GetFirstHeight func() uint64
-	// NewColdReader, if set, reads the receipts below GetFirstHeight. No anchor or payment key of those is then kept.
+	// NewColdReader, if set, reads the receipts below GetFirstHeight.
 	NewColdReader func(ctx context.Context, height uint64) *coldstore.Reader
-	Logger        *slog.Logger // Optional.
+	// FindUnarchivedHeight, if set, returns the lowest height whose receipts the cold store lacks. Anchors and payment keys are deleted
+	// only while that is not below GetFirstHeight.
+	FindUnarchivedHeight func() uint64
+	Logger               *slog.Logger // Optional.
 }
 
 // LimitFlushEntries returns the Config.FlushEntries at which a flush writes about twice maxFileBytes at most.

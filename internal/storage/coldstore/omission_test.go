@@ -41,3 +41,28 @@ func TestCopyThatOmitsEntriesHidesNoneAndIsRepaired(t *testing.T) {
 		})
 	}
 }
+
+func TestSegmentThatEveryCopyHasLostCostsOnlyItsOwnEntries(t *testing.T) {
+	stores := []*faultyStore{newStore(t), newStore(t)}
+	f := newFixture(t, Config{Copies: []objectstore.Store{stores[0], stores[1]}})
+	f.requireRelease()
+	lost, _ := f.archive.receipts.findSegment(16)
+	for _, store := range stores {
+		path, _ := readObjectFile(t, store, f.archive.receipts.getName(lost.segment))
+		require.NoError(t, os.Truncate(path, 10))
+	}
+	newReader := func() *Reader { return f.archive.NewReader(t.Context(), f.Chain, tipHeight) }
+	entries, err := newReader().ListEntries(f.Reference.GetAccount(3).Address, 299, 5) // Of the heights 2 and 29.
+	require.NoError(t, err)
+	require.Len(t, entries, 5)
+	entry, err := newReader().FindByID(entries[0].Receipt.TransactionID)
+	require.NotNil(t, entry, "error: %v", err)
+
+	missing := &f.Reference.Results[16].Receipts[0]
+	_, err = newReader().FindByID(missing.TransactionID)
+	require.ErrorIs(t, err, ErrUnavailable)
+	_, err = newReader().FindByKey(missing.Account, missing.PaymentKey, 1)
+	require.ErrorIs(t, err, ErrUnavailable)
+	_, err = newReader().ListEntries(missing.Account, missing.Sequence, 1)
+	require.ErrorIs(t, err, ErrUnavailable)
+}

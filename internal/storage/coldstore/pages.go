@@ -163,8 +163,10 @@ func (s *pageScan) readRound(r *Reader, indexes []int) (hasGap bool, _ error) {
 		return source.readRun(s.account, s.order, s.next, s.end-1)
 	})
 	for offset, run := range runs {
-		if failures[offset] != nil {
-			return false, failures[offset]
+		if err := r.skipFailure(indexes[offset], failures[offset]); err != nil {
+			return false, err
+		} else if failures[offset] != nil {
+			continue
 		}
 		for _, entry := range run {
 			if ordinal := s.order.getOrdinal(entry.Receipt); ordinal > s.next {

@@ -3,7 +3,9 @@ package coldstore
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -20,7 +22,9 @@ const (
 	// maxConcurrentProbes bounds the segments that one search reads at a time, and maxTotalProbes those of all searches.
 	maxConcurrentProbes = 32
 	maxTotalProbes      = 8 * maxConcurrentProbes
-	cachedHintCount     = 1 << 14
+	// maxSkippedSegments bounds the unreadable segments that a Reader passes, so that an outage fails it quickly.
+	maxSkippedSegments = 4
+	cachedHintCount    = 1 << 14
 )
 
 // searchState is shared by all Readers of an Archive. Its hints come from verified entries.
@@ -51,6 +55,7 @@ type Reader struct {
 	pause     func()
 
 	selectedCopy []int         // The only copy to read, or nil.
+	skipped      map[int]error // By the index of the segment.
 	pageDeadline time.Time     // Zero unless a page may be short.
 	observations []observation // Of findSegmentIndex.
 	provenTrees  sync.Map      // From the hash of a verified entry to its provenTree.
@@ -64,9 +69,14 @@ type provenTree struct {
 
 // NewReader returns a Reader of the receipts up to tipHeight.
 func (a *Archive) NewReader(ctx context.Context, trusted *chain.Chain, tipHeight uint64) *Reader {
-	reader := &Reader{ctx: ctx, archive: a, trusted: trusted, tipHeight: tipHeight, pause: func() {}}
+	reader := &Reader{ctx: ctx, archive: a, trusted: trusted, tipHeight: tipHeight, pause: func() {}, skipped: map[int]error{}}
 	reader.segments, reader.endHeight = a.receipts.listSegments(tipHeight + 1)
 	return reader
+}
+
+// FindUnarchivedHeight returns the lowest height whose receipts fewer than RequiredCopies list.
+func (a *Archive) FindUnarchivedHeight() uint64 {
+	return a.receipts.findMissingHeight(1, func(copies copySet) bool { return copies.countCopies() >= RequiredCopies })
 }
 
 // SetPause makes lookups call pause before each round of reads, on the caller's goroutine. It can block while other lookups run.
@@ -95,6 +105,18 @@ func probeSegments[Result any](r *Reader, indexes []int, probe func(receiptObjec
 	return results, failures
 }
 
+// skipFailure returns nil if a search may continue past the segment at index, whose probe has returned err. What it then finds is
+// proved, and searchCopies turns a miss into that error.
+func (r *Reader) skipFailure(index int, err error) error {
+	if err == nil || r.selectedCopy != nil || r.ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	if r.skipped[index] = err; len(r.skipped) > maxSkippedSegments {
+		return err
+	}
+	return nil
+}
+
 // findIndexAtHeight returns the index of the first segment that ends above height, or len(r.segments).
 func (r *Reader) findIndexAtHeight(height uint64) int {
 	index := sort.Search(len(r.segments), func(index int) bool { return r.segments[index].Begin+maxSegmentBlocks > height })
@@ -117,9 +139,9 @@ func (r *Reader) searchBackward(begin, end int, hashes []lookupHash, probe func(
 		candidates = candidates[:len(candidates)-len(indexes)]
 		entries, failures := probeSegments(r, indexes, probe)
 		for offset, entry := range slices.Backward(entries) {
-			if failures[offset] != nil {
-				return 0, nil, failures[offset]
-			} else if entry != nil {
+			if err := r.skipFailure(indexes[offset], failures[offset]); err != nil {
+				return 0, nil, err
+			} else if entry != nil && failures[offset] == nil {
 				return indexes[offset], entry, nil
 			}
 		}
@@ -147,6 +169,9 @@ func (r *Reader) searchCopies(search func() (foundHeight uint64, err error)) err
 	firstCopy := r.listCopies()[0]
 	if foundHeight, err := search(); foundHeight != 0 || err != nil {
 		return err
+	}
+	if len(r.skipped) > 0 {
+		return errors.Join(slices.Collect(maps.Values(r.skipped))...)
 	}
 	defer func() { r.selectedCopy = nil }()
 	for rank, copyIndex := range r.listCopies() {
