@@ -15,6 +15,9 @@ const (
 	// listeningSocketCount multiplies the kernel's backlog, which net.core.somaxconn limits to 4,096 per socket by default. A
 	// full backlog drops new connections of all sources, and their clients retransmit only after a second.
 	listeningSocketCount = 8
+	// userTimeoutMillis closes a connection whose data stays unacknowledged. No write of a feed blocks after its client has vanished,
+	// because its messages fit the socket's buffer.
+	userTimeoutMillis = 60_000
 )
 
 // DeferAccept is a net.ListenConfig.Control for protocols in which the client sends first. The kernel then holds as many
@@ -53,7 +56,8 @@ func listenSocket(ctx context.Context, address string, isFirst bool) (net.Listen
 		if !isFirst {
 			err = sharePort(socket)
 		}
-		return errors.Join(err, DeferAccept(network, address, socket))
+		return errors.Join(err, DeferAccept(network, address, socket),
+			setOption(socket, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMillis))
 	}}
 	settings.SetMultipathTCP(false) // Its fallback to TCP adds kernel work to each connection.
 	listener, err := settings.Listen(ctx, "tcp", address)
