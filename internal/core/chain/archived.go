@@ -11,7 +11,8 @@ import (
 type Archive interface {
 	// GetReleasedHeight returns the height below which the node may delete its blocks.
 	GetReleasedHeight() uint64
-	// GetArchivedHeight returns the lowest height whose block the archive does not list.
+	// GetArchivedHeight returns the height below which the node has verified its stored blocks in independent copies. Before the
+	// first call it verifies only those that it is about to delete.
 	GetArchivedHeight() uint64
 	// HasBlockAbove blocks on the network. It reports whether a copy lists a block above height, and fails if one cannot be listed.
 	HasBlockAbove(height uint64) (bool, error)

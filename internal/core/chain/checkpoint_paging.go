@@ -34,7 +34,8 @@ func (c *Chain) newPagedCheckpoint(id uint64) *pagedCheckpoint {
 func (p *pagedCheckpoint) ReportFailure(err error) {
 	c := p.chain
 	if !c.config.isReadOnly {
-		err = errors.Join(err, store.ReplaceFile(c.config.FS, c.files.getPath(verificationRequestName), []byte(err.Error()+"\n")))
+		// An empty file needs no free block.
+		err = errors.Join(err, store.ReplaceFile(c.config.FS, c.files.getPath(verificationRequestName), nil))
 	}
 	c.config.Logger.Error("cannot read accounts from the checkpoint; the node stops, and its next start replaces what is damaged",
 		"directory", c.files.getCheckpointPath(p.id), "error", err)

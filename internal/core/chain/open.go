@@ -27,7 +27,8 @@ func Open(config Config) (*Chain, error) {
 		return nil, errors.Join(fmt.Errorf("open the chain in %s: %w", config.Directory, err), lock.Close())
 	}
 	c.lock = lock
-	if c.isVerificationRequested() {
+	// While a manifest names a damaged checkpoint, the next start must verify it too.
+	if c.isVerificationRequested() && len(c.damage.state.Load().damaged) == 0 {
 		_ = config.FS.Remove(c.files.getPath(verificationRequestName)) // If it stays, the next start only takes longer.
 	}
 	c.state.PrepareMigration()

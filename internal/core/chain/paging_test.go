@@ -11,6 +11,8 @@ import (
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/chain/chaintest"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
+	"github.com/nalora/nalora/internal/core/peer/peertest"
+	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/internal/storage/store/storetest"
 )
 
@@ -95,4 +97,23 @@ func TestCommittedIndexedCheckpointOpensAndContinues(t *testing.T) {
 	node.AdvanceToTip()
 	node.RequireHistory()
 	requireAccounts(t, node)
+}
+
+func TestDamagedCheckpointIsNotTrustedAgainBeforeItIsReplaced(t *testing.T) {
+	node := chaintest.NewNode(t, buildPagedReference(t, 8), chain.Config{Limits: pagingLimits})
+	node.AdvanceToTip()
+	require.NoError(t, node.Close())
+	storetest.FlipBit(t, node.Disk, dataDirectory+"/checkpoints/6/0000000000000000.v1", 6000)
+	node = node.OpenDisk(node.Disk.Crash(100, 0))
+	require.Panics(t, func() { requireAccounts(t, node) })
+	require.Empty(t, storetest.ReadFile(t, node.Disk, dataDirectory+"/verify-checkpoint"), "a full disk has no block for any content")
+	for range 2 { // No job runs, as if each had failed.
+		config := node.Config
+		config.Executor, config.FS = new(peertest.Executor), node.Disk.Crash(100, 0)
+		opened, err := chain.Open(config)
+		require.NoError(t, err)
+		require.NoError(t, store.SyncDirectory(config.FS, dataDirectory))
+		node.Chain, node.Disk = opened, config.FS.(*storetest.Disk)
+		requireAccounts(t, node)
+	}
 }

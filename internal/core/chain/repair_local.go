@@ -35,7 +35,20 @@ func (c *Chain) startRecompute(now time.Time) {
 		c.extendBackfill(end.getIndex(), true)
 	}
 	c.runTask(&c.maintenance.recompute, "repair stored data", func() error {
-		return c.repairRecords(ids, c.recomputeRecord)
+		archive := c.config.Archive
+		return c.repairRecords(ids, func(id RecordID) error {
+			err := c.recomputeRecord(id)
+			if archive == nil || id.getKind() != kindBlock || !errors.Is(err, ErrUnavailable) ||
+				!c.damage.state.Load().missing.Contains(uint64(id)) {
+				return err
+			}
+			block, readErr := archive.ReadBlock(c, id.getIndex())
+			if readErr != nil {
+				archive = nil // The later blocks of this job do not wait for it again.
+				return err
+			}
+			return c.storeRecoveredBlock(block)
+		})
 	}, func(err error) {
 		c.damage.updateState(func(next *damageState) {
 			if err != nil {
@@ -202,7 +215,12 @@ func (c *Chain) recoverBlock(height uint64) error {
 	if block == nil || !c.damage.state.Load().missing.Contains(uint64(kindBlock)+height) {
 		return ErrUnavailable
 	}
-	record = commitRecord{header: block.Header}
+	return c.storeRecoveredBlock(block)
+}
+
+// storeRecoveredBlock commits a verified block without its certificate, unless it closes an epoch.
+func (c *Chain) storeRecoveredBlock(block *protocol.Block) error {
+	record := commitRecord{header: block.Header}
 	if block.Header.IsClosing() { // A run ends with the certificate of its epoch.
 		change, err := c.ReadEpochChange(block.Header.Epoch)
 		if err != nil {

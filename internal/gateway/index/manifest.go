@@ -62,7 +62,9 @@ func (x *Index) openFiles(stored *manifest) error {
 		}
 		names = slices.Delete(names, position, position+1)
 		file, err := x.fileSystem.Open(x.getPath(&record))
-		if err != nil {
+		if store.IsUnreadable(err) {
+			return fmt.Errorf("%w: %w", store.ErrDamaged, err)
+		} else if err != nil {
 			return err
 		}
 		x.files = append(x.files, &runFile{runRecord: record, file: file})

@@ -193,6 +193,9 @@ func (a *Archiver) isOutsideWindow(end uint64) bool {
 		return false
 	}
 	laterBytes := source.EstimateBytesFrom(end)
-	return !source.IsHistoryComplete() || laterBytes == 0 || laterBytes >= a.config.WindowBytes ||
-		(a.config.IsBudgetReached != nil && a.config.IsBudgetReached())
+	return !source.IsHistoryComplete() || laterBytes == 0 || laterBytes >= a.config.WindowBytes || a.isBudgetReached()
+}
+
+func (a *Archiver) isBudgetReached() bool {
+	return a.config.IsBudgetReached != nil && a.config.IsBudgetReached()
 }

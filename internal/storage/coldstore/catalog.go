@@ -207,9 +207,20 @@ func (c *catalog) computeNameLimit() uint64 {
 // refreshCatalog adds the segments that contain firstHeight or later ones. It lists the copies concurrently, so that a slow one
 // hides nothing that another has.
 func (a *Archive) refreshCatalog(c *catalog, firstHeight uint64) error {
+	_, err := a.listCopies(c, firstHeight, a.getAllCopies())
+	return err
+}
+
+func (a *Archive) getAllCopies() copySet { return copySet(1<<len(a.config.Copies) - 1) }
+
+// listCopies is refreshCatalog for some copies. It returns those that it has listed.
+func (a *Archive) listCopies(c *catalog, firstHeight uint64, copies copySet) (copySet, error) {
 	failures := make([]error, len(a.config.Copies))
 	var tasks sync.WaitGroup
 	for index, listed := range a.config.Copies {
+		if copies&(1<<index) == 0 {
+			continue
+		}
 		tasks.Go(func() {
 			ctx, cancel := context.WithCancelCause(a.ctx)
 			defer cancel(nil)
@@ -248,5 +259,10 @@ func (a *Archive) refreshCatalog(c *catalog, firstHeight uint64) error {
 		})
 	}
 	tasks.Wait()
-	return errors.Join(failures...)
+	for index, err := range failures {
+		if err != nil {
+			copies &^= 1 << index
+		}
+	}
+	return copies, errors.Join(failures...)
 }

@@ -42,34 +42,37 @@ func (s *series) updateCoverage(now time.Time) error {
 		height.Store(s.catalog.findMissingHeight(max(firstHeight, height.Load()), isEnough))
 		return height.Load()
 	}
-	lowestHeight, lowestIndex := archivedHeight, 0
+	lowestHeight, lowestIndex, incomplete := archivedHeight, 0, copySet(0)
 	for index := range s.archive.config.Copies {
 		height := advanceHeight(&c.copyHeights[index], func(copies copySet) bool { return copies&(1<<index) != 0 })
+		if height < archivedHeight {
+			incomplete |= 1 << index
+		}
 		if height < lowestHeight {
 			lowestHeight, lowestIndex = height, index
 		}
 	}
 	requiredHeight := advanceHeight(&c.requiredHeight, s.hasRequiredCopies)
 	if lowestHeight < archivedHeight {
-		s.listAgain(now, &c.relistAt, lowestHeight, minRelistInterval)
+		s.listAgain(now, &c.relistAt, lowestHeight, incomplete, minRelistInterval)
 	}
 	if firstHeight > 1 { // A node without a retention may upload the older segments.
-		s.listAgain(now, &c.relistExpiredAt, 1, scrubInterval)
+		s.listAgain(now, &c.relistExpiredAt, 1, s.archive.getAllCopies(), scrubInterval)
 	}
 	if requiredHeight >= archivedHeight {
 		return nil
 	}
-	return fmt.Errorf("too few copies have %s at height %d, which this node has deleted; %s needs the objects from height %d",
+	return fmt.Errorf("too few copies have %s at height %d, which this node does not store; %s needs the objects from height %d",
 		s.catalog.prefix, requiredHeight, s.archive.config.Copies[lowestIndex], lowestHeight)
 }
 
-// listAgain lists the copies from height on if *dueAt has passed, and then postpones it by at least minInterval.
-func (s *series) listAgain(now time.Time, dueAt *time.Time, height uint64, minInterval time.Duration) {
+// listAgain lists copies from height on if *dueAt has passed, and then postpones it by at least minInterval.
+func (s *series) listAgain(now time.Time, dueAt *time.Time, height uint64, copies copySet, minInterval time.Duration) {
 	if !s.isListed || now.Before(*dueAt) {
 		return
 	}
 	startedAt := time.Now()
-	_ = s.archive.refreshCatalog(s.catalog, height) // The next upload reports a failing store.
+	_, _ = s.archive.listCopies(s.catalog, height, copies) // The next upload reports a failing store.
 	s.completeHeight = min(s.completeHeight, height)
 	*dueAt = now.Add(max(minInterval, relistFactor*time.Since(startedAt)))
 }

@@ -10,6 +10,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -50,6 +51,10 @@ type series struct {
 	completeHeight uint64
 	completeAt     time.Time
 	coverage       coverage
+	listedCopies   copySet // They have been listed from the genesis.
+	// Neither the node nor the archive has skippedHeights. No copy of the next segment to release has been valid from unverifiedSince on.
+	skippedHeights  store.RangeSet
+	unverifiedSince time.Time
 	// failedSegment has failed its scrub. It is checked again at retryScrubAt, and scrubErr stays until it passes.
 	failedSegment  segment
 	retryScrubAt   time.Time
@@ -69,8 +74,9 @@ type openSegment struct {
 func (s *series) runStep(now time.Time) (hasProgressed bool, err error) {
 	var listErr error
 	if !s.isListed {
-		listErr = s.archive.refreshCatalog(s.catalog, 1)
-		s.isListed = listErr == nil
+		var listed copySet
+		listed, listErr = s.archive.listCopies(s.catalog, 1, ^s.listedCopies)
+		s.listedCopies, s.isListed = s.listedCopies|listed, listErr == nil
 	}
 	s.catalog.addClaims()
 	isUploaded, uploadErr := s.uploadNext(now)
@@ -171,7 +177,9 @@ func (s *series) uploadNext(now time.Time) (hasProgressed bool, err error) {
 	if !s.config.Chain.HasHeaderHash(height) {
 		s.blockedSince = now
 	}
-	if s.blockedSince = cmp.Or(s.blockedSince, now); now.Sub(s.blockedSince) < replayDelay {
+	if s.blockedSince = cmp.Or(s.blockedSince, now); s.skipHole(now, height) {
+		return true, nil
+	} else if now.Sub(s.blockedSince) < replayDelay {
 		return false, listErr
 	}
 	if s.catalog == s.archive.receipts {
@@ -183,16 +191,17 @@ func (s *series) uploadNext(now time.Time) (hasProgressed bool, err error) {
 // releaseNext verifies the oldest segment that the node stores, if it has left the window, and then allows its deletion.
 func (s *series) releaseNext(now time.Time) (hasProgressed bool, err error) {
 	source, height := s.config.Chain, s.releasedHeight.Load()
+	if s.skippedHeights.Contains(height) {
+		return s.releaseHole(now, height)
+	}
 	listed, isFound := s.findSegment(height)
 	if !isFound || listed.copies.countCopies() < RequiredCopies || !s.isOutsideWindow(listed.End) {
 		return false, nil
 	}
-	earlier, _ := s.catalog.listSegments(listed.End)
-	if all, _ := s.catalog.listSegments(source.GetCommitted().Header.Height); source.FindStoredHeight(height) < listed.End ||
-		len(all)-len(earlier) < verifiedSkippedSegments {
+	if source.FindStoredHeight(height) < listed.End {
 		err = s.verifyIndependentCopies(now, listed.segment)
-	} else { // The release deletes nothing, but it ends the backfill.
-		err = s.checkIndependence(now, listed.copies)
+	} else {
+		err = s.verifySkipped(now, listed)
 	}
 	if err != nil {
 		return false, err

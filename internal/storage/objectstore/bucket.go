@@ -32,9 +32,14 @@ type Bucket struct {
 
 // NewBucket sends no request.
 func NewBucket(config BucketConfig) (*Bucket, error) {
+	transport, err := minio.DefaultTransport(config.Endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	transport.Proxy = nil // The default takes one from the environment.
 	client, err := minio.New(config.Endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, ""),
-		Secure: config.Endpoint.Scheme == "https", Region: config.Region,
+		Secure: config.Endpoint.Scheme == "https", Region: config.Region, Transport: transport,
 		MaxRetries: 1, // The caller has other copies to try.
 	})
 	if err != nil {

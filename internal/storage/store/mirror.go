@@ -24,6 +24,8 @@ type Mirror struct {
 	generation   uint64
 	earlierFiles []mirrorFile // Of earlier generations, in the order of their names.
 	files        []mirrorFile // In the order of their positions.
+	// unreadableFiles are of earlier generations too. Their deletion may fail for good.
+	unreadableFiles []mirrorFile
 }
 
 // mirrorFile holds a range of positions of the source.
@@ -48,10 +50,14 @@ func OpenMirror(source *Segments, directory string, retainedBytes uint64, visitR
 		if _, err := fmt.Sscanf(name, mirrorNameFormat, &file.generation, &file.Begin); err != nil || name != file.getName() {
 			return nil, fmt.Errorf("%s holds %q, which is not a mirror file in format version 1", directory, name)
 		}
-		if err := m.scanFile(file, visitRecord); err != nil {
+		m.generation = file.generation + 1
+		if err := m.scanFile(file, visitRecord); IsUnreadable(err) {
+			m.unreadableFiles = append(m.unreadableFiles, file)
+			continue
+		} else if err != nil {
 			return nil, fmt.Errorf("read %s: %w", m.getPath(file), err)
 		}
-		m.earlierFiles, m.generation = append(m.earlierFiles, file), file.generation+1
+		m.earlierFiles = append(m.earlierFiles, file)
 	}
 	source.syncMutex.Lock()
 	defer source.syncMutex.Unlock()
@@ -66,16 +72,11 @@ func (m *Mirror) getPath(file mirrorFile) string {
 }
 
 func (m *Mirror) scanFile(file mirrorFile, visitRecord func([]byte)) (err error) {
-	reader, err := m.fileSystem.Open(m.getPath(file))
+	reader, content, err := m.openExtent(m.getPath(file), file.Begin)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, reader.Close()) }()
-	information, err := reader.Stat()
-	if err != nil {
-		return err
-	}
-	content := extent{reader: reader, begin: file.Begin, end: file.Begin + uint64(information.Size())}
 	_, err = content.scanRecords(content.begin, content.end, false, Visitor{VisitRecord: func(_ Position, payload []byte) error {
 		visitRecord(payload)
 		return nil
@@ -92,6 +93,9 @@ func (m *Mirror) Update() error {
 	}
 	if err != nil {
 		return fmt.Errorf("write to %s: %w", m.directory, err)
+	}
+	for ; len(m.unreadableFiles) > 0; m.unreadableFiles = m.unreadableFiles[1:] {
+		_ = m.fileSystem.Remove(m.getPath(m.unreadableFiles[0]))
 	}
 	return nil
 }

@@ -63,8 +63,11 @@ func (e extent) readBytes(position Position, length uint64) ([]byte, error) {
 	return data, err
 }
 
-// IsUnreadable reports whether err is that of a read beyond the end of a file, or of a bad sector.
-func IsUnreadable(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) }
+// IsUnreadable reports whether err is that of a read beyond the end of a file, of a bad sector, or of damaged metadata.
+func IsUnreadable(err error) bool {
+	const linuxEUCLEAN = syscall.Errno(117)
+	return errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, linuxEUCLEAN)
+}
 
 // readRecord returns the payload at position, which is nil for a marker, or errInvalidRecord.
 func (e extent) readRecord(position Position) ([]byte, error) {
@@ -116,4 +119,10 @@ func (e extent) findMarkerAfter(position Position) (Position, error) {
 		}
 	}
 	return e.end, nil
+}
+
+// hasBadSector reports whether the device fails a read from position on.
+func (e extent) hasBadSector(position Position) bool {
+	_, err := io.Copy(io.Discard, io.NewSectionReader(e.reader, int64(position-e.begin), int64(e.end-min(position, e.end))))
+	return IsUnreadable(err)
 }

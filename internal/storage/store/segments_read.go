@@ -110,7 +110,7 @@ func (r *segmentReader) openFile(base Position) error {
 		return err
 	}
 	file, err := r.segments.fileSystem.Open(r.segments.getPath(base))
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || IsUnreadable(err) {
 		return fmt.Errorf("%w: %w", ErrNotFound, err)
 	} else if err == nil {
 		r.file, r.base = file, base

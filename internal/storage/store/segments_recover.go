@@ -48,16 +48,37 @@ func (s *Segments) Recover(start Position, visitor Visitor) (err error) {
 			return err
 		}
 	}
-	file, err := s.fileSystem.Open(s.getPath(base))
-	if err != nil {
+	file, segment, err := s.openExtent(s.getPath(base), base)
+	if IsUnreadable(err) {
+		return s.skipNewest(visitor)
+	} else if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
+	return s.recoverNewest(segment, visitor)
+}
+
+// openExtent opens the file at path, whose first byte has position begin.
+func (o *fileOpener) openExtent(path string, begin Position) (vfs.File, extent, error) {
+	file, err := o.fileSystem.Open(path)
+	if err != nil {
+		return nil, extent{}, err
+	}
 	information, err := file.Stat()
 	if err != nil {
-		return err
+		return nil, extent{}, errors.Join(err, file.Close())
 	}
-	return s.recoverNewest(extent{reader: file, begin: base, end: base + uint64(information.Size())}, visitor)
+	return file, extent{reader: file, begin: begin, end: begin + uint64(information.Size())}, nil
+}
+
+// skipNewest reports the newest segment, which cannot be opened, as damaged. The next one gets a later position, and so another name.
+func (s *Segments) skipNewest(visitor Visitor) error {
+	start, base := s.open.begin, s.getNewestBase()
+	s.open.begin += 2 * recordHeaderBytes
+	if information, err := s.fileSystem.Stat(s.getPath(base)); err == nil {
+		s.open.begin = max(s.open.begin, base+uint64(information.Size()))
+	}
+	return visitor.reportDamage(start, s.open.begin)
 }
 
 func (s *Segments) recoverNewest(segment extent, visitor Visitor) error {
@@ -74,6 +95,11 @@ func (s *Segments) recoverNewest(segment extent, visitor Visitor) error {
 		return err
 	}
 	s.open.begin = end
+	if segment.hasBadSector(end) { // It may hide a marker, so the tail does not count as torn.
+		if err := visitor.reportDamage(end, segment.end); err != nil {
+			return err
+		}
+	}
 	s.needsSegment = end != segment.end || end-segment.begin >= s.segmentBytes
 	if end > s.recovered.begin {
 		s.recovered.data, err = segment.readBytes(s.recovered.begin, end-s.recovered.begin)
