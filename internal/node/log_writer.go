@@ -14,7 +14,7 @@ const (
 	maxQueuedLogBytes = 1 << 20
 )
 
-// logWriter keeps a reader that blocks from stopping the node. While output is behind, it queues lines without waiting, and then drops them.
+// logWriter keeps a blocked reader from stopping the node. While output is behind, it queues lines without waiting, and then drops them.
 type logWriter struct {
 	output       io.Writer
 	droppedLines prometheus.Counter

@@ -134,6 +134,7 @@ func (m *Monitor) setCommittee(committee *protocol.Committee) {
 		if m.records[id] == nil {
 			m.records[id] = &memberRecord{isForwarded: true}
 		}
+		m.records[id].stallStatus = signatureUnchecked // A statement names its epoch.
 	}
 }
 

@@ -102,3 +102,12 @@ func TestMemberWithoutEvidenceSignsNoStallStatement(t *testing.T) {
 		})
 	}
 }
+
+func TestStatementsOfThePreviousEpochProveNoStall(t *testing.T) {
+	s := newStalledShard(t)
+	require.NotNil(t, s.gateway.buildStallProof(s.now))
+	next := *s.committee
+	next.Document.Epoch++
+	s.gateway.setCommittee(&next)
+	require.Nil(t, s.gateway.buildStallProof(s.now))
+}
