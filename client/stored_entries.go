@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -50,11 +51,16 @@ func (a *Account) ReadStoredEntries(ctx context.Context, afterSequence, lastSequ
 // finished by then, even if a gateway lags. If the local clock is behind, the state can be up to 4 s older.
 func (a *Account) AwaitBalance(ctx context.Context) (*Balance, error) {
 	startedAt := time.Now()
-	for {
+	for firstHeight := uint64(0); ; {
 		balance, err := a.GetBalance(ctx)
-		// The offset is negative if the local clock is behind.
-		if err != nil || !balance.Header.Time.Time().Before(startedAt.Add(-min(0, a.client.estimateClockOffset()))) {
-			return balance, err
+		if err != nil {
+			return nil, err
+		}
+		// The offset is negative if the local clock is behind. A block time that is ahead of all clocks shows no age, so the height must rise.
+		blockTime := balance.Header.Time.Time().Add(min(0, a.client.estimateClockOffset()))
+		firstHeight = cmp.Or(firstHeight, balance.Header.Height)
+		if !blockTime.Before(startedAt) && (time.Until(blockTime) < minReportedClockOffset || balance.Header.Height > firstHeight) {
+			return balance, nil
 		}
 		if !failover.Sleep(ctx, periodPollInterval) {
 			return nil, context.Cause(ctx)

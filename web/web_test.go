@@ -148,9 +148,11 @@ func TestExternalPageAndPackageOnTheDevnet(t *testing.T) {
 		t.Run("links", func(t *testing.T) { runScript(t, "links.js", network.pageURL) })
 		t.Run("stall", func(t *testing.T) { runScript(t, "stall.js", network.pageURL, string(network.Nodes)) })
 	})
-	t.Run("restore", func(t *testing.T) {
+	t.Run("long epochs", func(t *testing.T) {
 		t.Parallel()
-		runScript(t, "restore.js", startDevnet(t, program, "--currency=EUR", "--currency-decimals=2", "--epoch-duration=24h").pageURL)
+		network := startDevnet(t, program, "--currency=EUR", "--currency-decimals=2", "--epoch-duration=24h")
+		t.Run("restore", func(t *testing.T) { runScript(t, "restore.js", network.pageURL) })
+		t.Run("delays", func(t *testing.T) { runScript(t, "delays.js", network.pageURL, string(network.Nodes)) })
 	})
 	t.Run("network page", func(t *testing.T) {
 		t.Parallel()

@@ -67,6 +67,9 @@ func executeOperation(ctx context.Context, run walletRun, operation protocol.Ope
 	result, err := run.account.ExecuteKeyedOperation(ctx, key, operation)
 	output := jsonview.NewResult(result)
 	switch {
+	case canFollowExecution(result):
+		err, result.Status = explainUndecidedResolution(ctx, run, operation, result.Receipt), client.StatusUnknown
+		output.Status, output.IsFinal, output.ISO20022 = result.Status, false, result.Status.GetISO20022Code()
 	case result.Status == client.StatusSettled:
 		currency := run.readCurrency(ctx)
 		cost := "a fee of " + currency.FormatAmount(result.Receipt.Fee)

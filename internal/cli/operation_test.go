@@ -18,3 +18,21 @@ func TestStakingCommandPrintsItsKeyAndExecutesOnceUnderIt(t *testing.T) {
 	user.requireFailure("this command executed nothing", append(bond, "--key", announcement[1])...)
 	require.Len(t, user.runJSON("statement", "--format", "json")["entries"], 1)
 }
+
+func TestRepeatedRedemptionNamesItsExecution(t *testing.T) {
+	t.Parallel()
+	user := newTerminal(t)
+	user.startDevnet("--shards=1", "--validators=1", "--gateways=1")
+	address := user.createWallet("firm.key", "0")
+	user.runCommand("wallet", "send", address, "100")
+	user.runCommand("union", "propose", "redeem.json", "--genesis", "net/genesis.json", "--shard", "0", "--nonce", "1",
+		"--redeem", address, "--amount", "90", "--reference", "BANK-1")
+	for _, key := range []string{"net/union-0.key", "net/union-1.key"} {
+		user.runCommand("union", "approve", "redeem.json", "--key", key)
+	}
+	executed := user.runJSON("union", "submit", "redeem.json", "--wallet", "firm.key")
+	stdout, stderr, err := user.tryCommand("union", "submit", "redeem.json", "--wallet", "firm.key", "--json")
+	require.Error(t, err)
+	require.Contains(t, stderr, executed["id"].(string)+" has already redeemed")
+	require.Regexp(t, `"final": ?false`, stdout)
+}

@@ -2,10 +2,13 @@
 
 import type { Balance, Currency, Entry, Tariff, Wallet } from "../src/index.js";
 import { localizeAmount } from "./input.js";
-import type { Payer } from "./payer.js";
+import type { Intent } from "./intents.js";
+import type { Payer, Progress } from "./payer.js";
 import type { AmountFormatter } from "./text.js";
 
 const pageEntryCount = 20;
+/** After a larger step of the local clock during a refresh, its reported offset may be outdated. */
+const maxClockStepMs = 1000;
 
 /** The last verified state, which the page shows until it has verified a new one. No payment is decided from it. */
 export interface Snapshot {
@@ -44,6 +47,8 @@ export class AccountState {
   #includedNames = new Set<string>();
   /** The highest observed difference between a block time and performance.now(). */
   #blockTimeOffsetMs = -Infinity;
+  /** The same for the time at which a stalled shard would resume: the local one, unless the gateways report an earlier one. */
+  #resumeTimeOffsetMs = -Infinity;
 
   constructor(wallet: Wallet, payer: Payer, snapshotKey: string) {
     this.#wallet = wallet;
@@ -62,10 +67,13 @@ export class AccountState {
   async refreshBalance(): Promise<void> {
     const included = this.#payer.intents.filter((intent) => intent.outcome !== undefined || this.#payer.getProgress(intent).isDebited);
     const startedAt = performance.now();
+    const localOffsetMs = Date.now() - startedAt;
     try {
       // The first call shares the balance's round trip. The second makes a request only after a change of the epoch.
       const [balance] = await Promise.all([this.#wallet.getBalance(), this.#wallet.getTariff().catch(() => {})]);
       this.#blockTimeOffsetMs = Math.max(this.#blockTimeOffsetMs, balance.time.getTime() - performance.now());
+      const isClockSteady = Math.abs(Date.now() - performance.now() - localOffsetMs) < maxClockStepMs;
+      this.#resumeTimeOffsetMs = balance.isStale && isClockSteady ? localOffsetMs - Math.max(0, balance.clockOffsetMs ?? 0) : -Infinity;
       const tariff = await this.#wallet.getTariff();
       if (this.verified === undefined) {
         performance.measure("balance", { start: startedAt });
@@ -126,13 +134,29 @@ export class AccountState {
 
   /** Returns a lower bound of the shard's time in milliseconds, whatever the local clock shows. It requires a verified balance. */
   estimateBlockTime(): number {
-    return Math.floor(this.#blockTimeOffsetMs + performance.now());
+    return Math.floor(Math.max(this.#blockTimeOffsetMs, this.#resumeTimeOffsetMs) + performance.now());
+  }
+
+  /** Returns the entry that used the key of intent, if the page has read it. */
+  findEntry(intent: Intent): Entry | undefined {
+    const key = "terms" in intent ? intent.terms.key : intent.key;
+    const keyHash = key && this.#wallet.hashKey(key);
+    return this.entries.find((entry) => entry.kind !== "credit" && (keyHash ? entry.keyHash === keyHash : entry.id === intent.name));
+  }
+
+  /** Is Payer.getProgress, with a debit that only the history shows. */
+  getProgress(intent: Intent): Progress {
+    const progress = this.#payer.getProgress(intent);
+    return { ...progress, isDebited: progress.isDebited || this.findEntry(intent)?.kind === "debit" };
   }
 
   /** Returns the minor units that stored intents can still subtract from the verified balance. */
   sumReservedAmounts(): bigint {
     let reserved = 0n;
     for (const intent of this.#payer.intents.filter(({ name }) => !this.#includedNames.has(name))) {
+      if ((this.findEntry(intent)?.sequence ?? Infinity) <= (this.verified?.balance.entryCount ?? 0)) {
+        continue;
+      }
       if (intent.outcome !== undefined && intent.outcome.status !== "settled") {
         reserved += BigInt(intent.outcome.fee);
       } else if ("terms" in intent) {

@@ -69,12 +69,9 @@ function convertIntent(intent: Intent, entry: Entry | undefined, state: PaymentS
 function listRows(wallet: Wallet, account: AccountState, payer: Payer): Row[] {
   const unmatched = new Set(account.entries);
   const intentRows = payer.intents.map((intent) => {
-    const key = "terms" in intent ? intent.terms.key : intent.key;
-    const keyHash = key && wallet.hashKey(key);
-    const entry = account.entries.find((entry) => entry.kind !== "credit" && (keyHash ? entry.keyHash === keyHash : entry.id === intent.name));
+    const entry = account.findEntry(intent);
     unmatched.delete(entry as Entry);
-    const progress = payer.getProgress(intent);
-    const state = describeIntentState(intent, { ...progress, isDebited: progress.isDebited || entry?.kind === "debit" }, account.formatAmount);
+    const state = describeIntentState(intent, account.getProgress(intent), account.formatAmount);
     return convertIntent(intent, entry, state, account.formatAmount);
   });
   const getTime = (row: { time?: Date } | undefined) => row?.time?.getTime() ?? 0;

@@ -35,6 +35,8 @@ export type Intent = IntentContent & {
   name: string;
   /** Orders the intents by the time of storing. */
   sequence: number;
+  /** A tab has verified its debit. */
+  isDebited?: boolean;
   outcome?: Outcome;
 };
 
@@ -87,6 +89,13 @@ export class IntentStore {
     });
     queuedNames.forEach((name) => localStorage.removeItem(name));
     return intents.reverse();
+  }
+
+  async recordDebit({ sequence }: Intent): Promise<void> {
+    await runTransaction(this.#database, async (table) => {
+      const stored: Intent | undefined = await awaitRequest(table.get(sequence));
+      return stored && table.put({ ...stored, isDebited: true });
+    });
   }
 
   /** Every tab that finishes intent verifies the same outcome, so the order of their writes does not matter. */

@@ -30,7 +30,7 @@ export class Payer {
   }
 
   getProgress(intent: Intent): Progress {
-    return this.#progress.get(intent.name) ?? { isDebited: false };
+    return this.#progress.get(intent.name) ?? { isDebited: intent.isDebited === true };
   }
 
   /** Reads the store, and starts to pay each pending intent that is new to this tab. */
@@ -43,10 +43,11 @@ export class Payer {
   }
 
   async #payIntent(intent: Intent): Promise<void> {
-    const progress: Progress = { isDebited: false };
+    const progress = this.getProgress(intent);
     this.#progress.set(intent.name, progress);
     const recordDebit = () => {
       progress.isDebited = true;
+      this.#store.recordDebit(intent).catch(console.warn);
       this.#onChange();
     };
     while (this.intents.some(({ name, outcome }) => name === intent.name && outcome === undefined)) {

@@ -7,6 +7,8 @@ import { formatLink, parseAmount, parseReference } from "./input.js";
 import type { PageNetwork } from "./network.js";
 import { formatError, formatTime, shortenAddress } from "./text.js";
 
+/** The block time that follows from a balance of this age is still accurate. */
+const maxBalanceAgeMs = 5000;
 const faucetAmount = "1000000";
 
 function drawQrCode(text: string): void {
@@ -19,15 +21,27 @@ function drawQrCode(text: string): void {
 /** Returns the function that renders the newest verified credit since the panel was opened or its request was changed. */
 export function startReceivePanel(network: PageNetwork, address: string, account: AccountState): () => void {
   let link = "";
-  let earlierEntryCount: number | undefined;
+  /** The balance that was verified when the request changed. It may lack earlier credits, for example while the page is offline. */
+  let outdated = account.verified;
+  /** The block time up to which credits precede the request. */
+  let requestedAt: number | undefined;
+  let [rendered, renderedAt] = [account.verified, 0];
   const renderCredit = () => {
-    earlierEntryCount ??= account.verified?.balance.entryCount;
-    const credit = account.entries.find(({ kind, sequence }) => kind === "credit" && sequence > (earlierEntryCount ?? Infinity));
+    if (account.verified !== rendered) {
+      [rendered, renderedAt] = [account.verified, Date.now()]; // Unlike performance.now(), it advances while the device sleeps.
+    }
+    if (account.verified !== outdated) {
+      requestedAt ??= account.verified?.balance.time.getTime();
+    }
+    const earlierEntryCount = outdated?.balance.entryCount ?? 0;
+    const credit = account.entries.find(({ kind, sequence, time }) => kind === "credit" && sequence > earlierEntryCount && time.getTime() > (requestedAt ?? Infinity));
     const text = credit && `Received ${account.formatAmount(credit.amount)} from ${shortenAddress(credit.counterparty)} on ${formatTime(credit.time)}.`;
     showText("received", text ?? "", "verified");
   };
   const updateLink = () => {
-    earlierEntryCount = undefined; // An earlier credit must not appear as the payment of a new request.
+    outdated = account.verified; // An earlier credit must not appear as the payment of a new request.
+    const isCurrent = outdated?.balance.isStale === false && navigator.onLine && Math.abs(Date.now() - renderedAt) < maxBalanceAgeMs;
+    requestedAt = isCurrent ? account.estimateBlockTime() : undefined;
     renderCredit();
     showText("receive-status", "");
     try {

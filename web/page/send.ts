@@ -33,6 +33,8 @@ export class SendForm {
   readonly #dialog = findElement<HTMLDialogElement>("review");
   /** What stands above the form until it is edited: the name of the intent that it stored, or a message. */
   #result: string | Message = { text: "" };
+  /** That of the dialog, while it is open. */
+  #review?: Review;
 
   constructor(services: SendServices) {
     this.#services = services;
@@ -125,7 +127,7 @@ export class SendForm {
 
   /** No step makes a request, so the review opens at once on any link. */
   async #openReview(): Promise<void> {
-    const { wallet, account: { formatAmount, verified } } = this.#services;
+    const { wallet, account: { formatAmount } } = this.#services;
     const [recipient, amount, reference] = [await this.#readRecipient(), this.#readAmount(), parseReference(findInput("reference").value)];
     this.#checkBalance(amount);
     const review = { key: await wallet.generateKey(), recipient, amount, reference, fee: this.#getTariff().fee };
@@ -134,15 +136,30 @@ export class SendForm {
     showText("review-reference", reference || "None");
     showText("review-fee", formatAmount(review.fee));
     showText("review-total", formatAmount(amount + review.fee));
-    const isStalled = verified?.balance.isStale && verified.balance.clockOffsetMs === undefined;
-    const delayWarning = isStalled || !navigator.onLine ? "Payments are delayed now. If this one expires before it is confirmed, it costs nothing." : "";
-    showText("review-warning", `${this.#warnOfRepeat(review)} ${delayWarning}`.trim(), "pending");
+    findElement("confirm").textContent = `Pay ${formatAmount(amount + review.fee)}`;
+    findElement("confirm").onclick = () => this.#confirmReview(review);
+    this.#review = review;
+    this.#renderWarning(review);
+    this.#delayConfirmation();
+    this.#dialog.showModal();
+  }
+
+  #delayConfirmation(): void {
     const button = findElement<HTMLButtonElement>("confirm");
-    button.textContent = `Pay ${formatAmount(amount + review.fee)}`;
     button.disabled = true;
     setTimeout(() => (button.disabled = false), confirmDelayMs);
-    button.onclick = () => this.#confirmReview(review);
-    this.#dialog.showModal();
+  }
+
+  /** Another tab can pay while the review is open, so every rendering repeats this. */
+  #renderWarning(review: Review): void {
+    const { verified } = this.#services.account;
+    const isStalled = verified?.balance.isStale && verified.balance.clockOffsetMs === undefined;
+    const delayWarning = isStalled || !navigator.onLine ? "Payments are delayed now. If this one expires before it is confirmed, it costs nothing." : "";
+    const warning = `${this.#warnOfRepeat(review)} ${delayWarning}`.trim();
+    if (warning !== "" && findElement("review-warning").textContent === "") {
+      this.#delayConfirmation();
+    }
+    showText("review-warning", warning, "pending");
   }
 
   /** Two equal payments are legitimate, so the payer is only told. */
@@ -150,11 +167,14 @@ export class SendForm {
     const { payer, account } = this.#services;
     const isEqual = (other: { amount: string | bigint; reference: string }, payee: string) =>
       payee === recipient && BigInt(other.amount) === amount && other.reference === reference;
-    if (payer.intents.some((intent) => intent.outcome === undefined && "terms" in intent && isEqual(intent.terms, intent.terms.recipient))) {
+    const intents = payer.intents.flatMap((intent) => ("terms" in intent && isEqual(intent.terms, intent.terms.recipient) ? [intent] : []));
+    if (intents.some(({ outcome }) => outcome === undefined)) {
       return "The same payment is already being sent. This would be a second one.";
     }
-    const paid = account.entries.find((entry) => entry.kind === "debit" && isEqual(entry, entry.counterparty));
-    return paid === undefined ? "" : `You made the same payment on ${formatTime(paid.time)}. This would be a second one.`;
+    const settled = intents.find(({ outcome }) => outcome?.status === "settled"); // The history may not include it yet.
+    const paidAt = account.entries.find((entry) => entry.kind === "debit" && isEqual(entry, entry.counterparty))?.time
+      ?? (settled && new Date(settled.terms.validUntil - paymentValidityMs));
+    return paidAt === undefined ? "" : `You made the same payment on ${formatTime(paidAt)}. This would be a second one.`;
   }
 
   /** Every step is synchronous, so the intent is queued before the tab can close. */
@@ -204,11 +224,14 @@ export class SendForm {
     } else if (formIntent === undefined) {
       showText("result", "Sending…", "pending");
     } else {
-      const { label, text, state } = describeIntentState(formIntent, payer.getProgress(formIntent), formatAmount);
+      const { label, text, state } = describeIntentState(formIntent, this.#services.account.getProgress(formIntent), formatAmount);
       showText("result", `${label}: ${describeIntent(formIntent)}. ${text}`, state);
     }
     const pending = payer.intents.filter((intent) => intent.outcome === undefined && intent !== formIntent).map(describeIntent);
     showText("pending", pending.length === 0 ? "" : `Already being paid: ${pending.join("; ")}. This form makes another payment.`, "pending");
+    if (this.#dialog.open && this.#review !== undefined) {
+      this.#renderWarning(this.#review);
+    }
     if (verified !== undefined) {
       findElement<HTMLFieldSetElement>("controls").disabled = false;
       showText("unit", verified.tariff.currency?.code ?? "minor units");

@@ -6,6 +6,7 @@ export * from "./types.js";
 
 /** The period of a timer that exists only to keep Node.js running. */
 const keepAliveIntervalMs = 60_000;
+const maxDecimals = 18;
 
 /** A lone surrogate has no encoding in UTF-8, so different strings would reach the module as one. */
 function isWellFormed(text: unknown): boolean {
@@ -96,7 +97,11 @@ export class Wallet {
     if (BigInt.asUintN(64, minorUnits) !== minorUnits) {
       throw new NaloraError("invalid_input", `minorUnits is ${minorUnits}, expected 0 to 2 ** 64 - 1`);
     }
-    return this.#module.formatAmount(String(minorUnits), currency?.code ?? "", currency?.decimals ?? 0);
+    const decimals = currency?.decimals ?? 0;
+    if (!Number.isInteger(decimals) || decimals < 0 || decimals > maxDecimals) {
+      throw new NaloraError("invalid_input", `decimals is the ${typeof decimals} ${decimals}, expected an integer from 0 to ${maxDecimals}`);
+    }
+    return this.#module.formatAmount(String(minorUnits), checkText("code", currency?.code ?? ""), decimals);
   }
 
   /** Proves 1 to 1,000 consecutive entries of the history, the oldest first. lastSequence is at most Balance.entryCount. */

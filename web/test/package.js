@@ -57,6 +57,8 @@ void test("the tariff names the fee and the currency", async () => {
   const tariff = await (await Wallet.open(await generateOptions(pageUrl, 0))).getTariff();
   assert.deepEqual([tariff.fee, tariff.currency, tariff.formatAmount(2500n)], [fee, { code: "EUR", decimals: 2 }, "25.00 EUR"]);
   assert.throws(() => tariff.formatAmount(-1n), { code: "invalid_input" });
+  const wallet = await Wallet.open(await generateOptions(pageUrl, 0));
+  assert.throws(() => wallet.formatAmount(1n, JSON.parse('{ "code": "EUR", "decimals": "2" }')), { code: "invalid_input" });
 });
 
 void test("one key pays once from any device", async () => {

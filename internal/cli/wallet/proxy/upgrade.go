@@ -64,7 +64,10 @@ func ImportKeys(ctx context.Context, account *client.Account, directory string) 
 	}
 	database, err := pebble.Open(directory, &pebble.Options{Logger: errorLogger{pebble.DefaultLogger}})
 	if err == nil {
-		if err = cancelExpiredPayments(ctx, account, database); err == nil {
+		if err = checkOtherDirectories(ctx, account, database); err == nil {
+			err = cancelExpiredPayments(ctx, account, database)
+		}
+		if err == nil {
 			summary, err = importPayments(ctx, account, database)
 		}
 		err = errors.Join(err, database.Close())

@@ -1,0 +1,13 @@
+# PAY-26: after two upgrades, a key that had paid was finally `not_executed`
+
+**Found by** an independent test of the clients at 48128eb.
+
+**How it showed.** Host A had bound a key to a nonce and failed. Host B paid the key under another nonce. Upgrading A first made the key `not_executed`.
+
+**Cause.** `wallet upgrade` imported every binding, and the first import of a key is permanent.
+
+**Fix.** It first compares the directory with the account's debits. If an unused key has not paid under its nonce while an equal payment has executed under a nonce that the directory does not know, it refuses, and says to upgrade the other directory first. Skipping that key instead would let it pay again if no other directory has it. The reproducer was adapted to follow the refusal.
+
+**Cost.** The upgrade reads the account's stored history once. It cannot see payments that every gateway has deleted.
+
+**Test.** `TestKeyIsAmbiguousIfAnEqualPaymentHasExecutedUnderAnotherNonce` in the proxy.

@@ -1,0 +1,14 @@
+# PAY-36: five faults of the wallet page under delays
+
+**Found by** an independent test of the wallet page at 48128eb.
+
+**How it showed.** The warning of a repeated payment was missing in an open review and before the history was read. A payment late in a stall had already expired. Pending payments piled up requests. Receive showed an earlier credit above a new request. A debit whose response was lost counted twice, and a reload forgot a debit.
+
+**Cause.** Each decision used one source at one moment: the history when the review opened, the last block's time, the entry count of the last balance, or the payment's own response. Each retry also left its predecessor running.
+
+**Fix.** The warning uses the stored intents too, and is rendered on every change. Under a stale balance, the validity counts from the local clock, unless the gateways report an earlier time. A repeated `pay` waits for the pending transfer. A credit must be later than the request by block time, or later than the next balance if the page was not current. A debit is stored with its intent, and one in the history counts too.
+A payment that is made offline straight after a long sleep can still expire at once, at no cost: the page cannot tell sleep from a clock that was set.
+
+**Cost.** None.
+
+**Test.** `web/test/delays.js`, and `TestRepeatedCallsShareThePaymentThatTheFirstLeftPending` in `client`.
