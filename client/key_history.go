@@ -165,7 +165,7 @@ func (a *Account) awaitKeys(ctx context.Context, needsCurrent bool) (err error) 
 	default:
 	}
 	refresh := h.requestRefresh()
-	if len(h.isAwaited) == 0 {
+	if needsCurrent && len(h.isAwaited) == 0 {
 		h.isAwaited <- struct{}{}
 	}
 	h.mutex.Unlock()
