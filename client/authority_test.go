@@ -3,7 +3,6 @@ package client_test
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -97,11 +96,12 @@ func TestCallerCanReuseItsBuffersAfterSubmitPayment(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
 		const paymentCount = 5
 		host, results, buffer := n.openHost(), make(chan client.Result, paymentCount), make([]byte, 0, 16)
+		callbacks := client.Callbacks{OnResult: func(result client.Result) { results <- result }}
 		for range 2 {
 			for index := range paymentCount {
 				payment := n.newPayment(fmt.Sprint("march-", index), 0)
-				payment.Reference = append(buffer[:0], payment.Key...)
-				require.NoError(t, host.SubmitPayment(t.Context(), payment, client.Callbacks{OnResult: func(result client.Result) { results <- result }}))
+				payment.Reference = fmt.Append(buffer[:0], payment.Key)
+				require.NoError(t, host.SubmitPayment(t.Context(), payment, callbacks))
 			}
 			for range paymentCount {
 				result := <-results
@@ -132,7 +132,7 @@ func TestCancellationOfAPaymentToAnUnlistedShardIsDebited(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
 		requirePayment(t, n.openHost(), n.newPayment("invoice", 1), client.StatusSettled)
 		partial := *n.config
-		partial.Gateways = slices.DeleteFunc(slices.Clone(partial.Gateways), func(gateway client.Gateway) bool { return gateway.Shard == 1 })
+		partial.Gateways = partial.Gateways[:gatewaysPerShard]
 		n.config = &partial
 		result, err := n.openHost().CancelKey(t.Context(), "invoice")
 		require.Equal(t, client.StatusDebited, result.Status)

@@ -74,7 +74,9 @@ func (a *Account) awaitSequence(ctx context.Context, sequence uint64, feed *feed
 	for {
 		err := a.CheckSequence(ctx, sequence)
 		_, isStale := errors.AsType[*lightclient.StaleError](err)
-		transientErrors := []error{ErrUnreachable, context.DeadlineExceeded, lightclient.ErrBehind, lightclient.ErrUnconfirmed, lightclient.ErrRetired}
+		transientErrors := []error{
+			ErrUnreachable, context.DeadlineExceeded, lightclient.ErrBehind, lightclient.ErrUnconfirmed, lightclient.ErrRetired,
+		}
 		if !isStale && !slices.ContainsFunc(transientErrors, func(transient error) bool { return errors.Is(err, transient) }) {
 			return err
 		}

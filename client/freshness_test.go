@@ -152,3 +152,17 @@ func TestRepeatedCallsShareThePaymentThatTheFirstLeftPending(t *testing.T) {
 		})
 	}
 }
+
+func TestSilentGatewayDoesNotDelayAReadAfterAStall(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		host := n.openHost()
+		require.NoError(t, host.SyncKeys(t.Context()))
+		n.shards[0].isStalled.Store(true)
+		n.shards[0].gateways[0].fault.Store(&gatewayFault{isPaused: true})
+		time.Sleep(15 * time.Second)
+		time.AfterFunc(5*time.Second, func() { n.shards[0].isStalled.Store(false) })
+		startedAt := time.Now()
+		require.NoError(t, host.SyncKeys(t.Context()))
+		require.Less(t, time.Since(startedAt), 8*time.Second)
+	})
+}

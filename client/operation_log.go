@@ -22,7 +22,8 @@ type operationLog struct {
 }
 
 func hashOperation(transaction *protocol.Transaction) protocol.Hash {
-	return protocol.HashValue(&protocol.TransactionContent{Kind: transaction.Kind, Amount: transaction.Amount, Payload: transaction.Payload})
+	content := protocol.TransactionContent{Kind: transaction.Kind, Amount: transaction.Amount, Payload: transaction.Payload}
+	return protocol.HashValue(&content)
 }
 
 func (l *operationLog) recordSigning(transaction *protocol.Transaction) {

@@ -60,7 +60,8 @@ func TestExecutedOrderIsNeverReportedAsRejected(t *testing.T) {
 			require.Equal(t, result.Status.IsFinal(), err == nil, "%v", err)
 			return result
 		}
-		setup := protocol.OrderContent{Network: n.ID, Account: firm.Address, Nonce: 1, ValidUntil: protocol.NewTimestamp(time.Now().Add(time.Hour))}
+		validUntil := protocol.NewTimestamp(time.Now().Add(time.Hour))
+		setup := protocol.OrderContent{Network: n.ID, Account: firm.Address, Nonce: 1, ValidUntil: validUntil}
 		invoice := setup
 		invoice.Nonce, invoice.Recipient, invoice.Amount = 2, n.GetAccount(1, 2).Address, 25
 		setup.SetOperation(protocol.NewSetQuorumOperation(protocol.QuorumSettings{

@@ -46,8 +46,8 @@ func (a *Account) loadSigningState() *SigningState {
 			}
 		}
 	})
-	shard := a.config.Address.Shard
-	if state := a.signingState.Load(); state != nil && int(shard) < len(a.client.shards) && !a.client.mayHavePassed(shard, state.expiresAt) {
+	shard, state := a.config.Address.Shard, a.signingState.Load()
+	if state != nil && int(shard) < len(a.client.shards) && !a.client.mayHavePassed(shard, state.expiresAt) {
 		return &state.SigningState
 	}
 	return nil

@@ -56,7 +56,8 @@ func (a *Account) AwaitBalance(ctx context.Context) (*Balance, error) {
 		if err != nil {
 			return nil, err
 		}
-		// The offset is negative if the local clock is behind. A block time that is ahead of all clocks shows no age, so the height must rise.
+		// The offset is negative if the local clock is behind.
+		// A block time that is ahead of all clocks shows no age, so the height must rise.
 		blockTime := balance.Header.Time.Time().Add(min(0, a.client.estimateClockOffset()))
 		firstHeight = cmp.Or(firstHeight, balance.Header.Height)
 		if !blockTime.Before(startedAt) && (time.Until(blockTime) < minReportedClockOffset || balance.Header.Height > firstHeight) {

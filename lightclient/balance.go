@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -106,9 +107,24 @@ func (c *Client) GetBalance(ctx context.Context, token *protocol.ReadToken) (*Ba
 func (c *Client) queryBalance(ctx context.Context, shard *shardState, token *protocol.ReadToken) (*Balance, error) {
 	var newest struct {
 		sync.Mutex
-		stale *StaleError
+		stale   *StaleError
+		current *Balance // From a gateway that was stale at first.
 	}
-	balance, err := Query(ctx, c, shard.id, func(ctx context.Context, source *Gateway) (*Balance, error) {
+	queryCtx, endQuery := context.WithCancel(ctx)
+	defer endQuery()
+	// The query can wait long for a silent gateway, and a stall can end meanwhile.
+	pollSource := func(source *Gateway) {
+		for failover.Sleep(queryCtx, c.config.HedgeDelay) {
+			if balance, err := shard.readBalance(queryCtx, source, token); err == nil {
+				newest.Lock()
+				newest.current = balance
+				newest.Unlock()
+				endQuery()
+			}
+		}
+	}
+	var polledSources sync.Map
+	balance, err := Query(queryCtx, c, shard.id, func(ctx context.Context, source *Gateway) (*Balance, error) {
 		balance, err := shard.readBalance(ctx, source, token)
 		if stale, ok := errors.AsType[*StaleError](err); ok {
 			newest.Lock()
@@ -116,12 +132,18 @@ func (c *Client) queryBalance(ctx context.Context, shard *shardState, token *pro
 			if newest.stale == nil || stale.Balance.Header.Height > newest.stale.Balance.Header.Height {
 				newest.stale = stale
 			}
+			if _, isPolled := polledSources.LoadOrStore(source, nil); !isPolled {
+				go pollSource(source)
+			}
 		}
 		return balance, err
 	})
 	newest.Lock()
 	defer newest.Unlock()
 	if _, isHalted := errors.AsType[*ConflictError](err); err != nil && !isHalted && newest.stale != nil {
+		if newest.current != nil {
+			return newest.current, nil
+		}
 		return nil, &StaleError{Balance: newest.stale.Balance, Age: newest.stale.Age, ClockErr: c.config.CheckClock()}
 	}
 	return balance, err

@@ -53,7 +53,8 @@ func announceOperation(ctx context.Context, run walletRun, operation protocol.Op
 		}
 	}
 	if err == nil {
-		_, err = fmt.Fprintf(run.command.ErrOrStderr(), "Sending the %s as %s.\n", operation.Kind, formatIdentityFlag(client.Result{Key: key}))
+		_, err = fmt.Fprintf(run.command.ErrOrStderr(), "Sending the %s as %s.\n", operation.Kind,
+			formatIdentityFlag(client.Result{Key: key}))
 	}
 	return key, err
 }

@@ -12,3 +12,4 @@ Dropping the stored fee would be simpler, but adds a round trip to each payment 
 **Cost.** A payment whose first read of the fee waits across an epoch boundary can be refused once.
 
 **Test.** `TestPendingPaymentKeepsItsDefaultFeeLimit`, `TestStoredFeeIsNoLimitAfterALowerOneWasPaid` and `TestFeeThatRisesInAnOutageIsNoDefaultLimit` in `client`.
+The reproducer was adapted to block only submissions, because a proxy now signs nothing while no gateway responds.

@@ -27,7 +27,8 @@ func TestKeyIsAmbiguousIfAnEqualPaymentHasExecutedUnderAnotherNonce(t *testing.T
 	require.NoError(t, err)
 	defer database.Close()
 	for key, stored := range map[string]storedPayment{
-		"paid": {nonce: 1, amount: 5}, "equal to paid": {nonce: 4, amount: 5}, "displaced": {nonce: 2, amount: 25}, "unpaid": {nonce: 5, amount: 9},
+		"paid": {nonce: 1, amount: 5}, "equal to paid": {nonce: 4, amount: 5},
+		"displaced": {nonce: 2, amount: 25}, "unpaid": {nonce: 5, amount: 9},
 	} {
 		require.NoError(t, database.Set([]byte(key), codec.Encode(&stored), nil))
 	}
