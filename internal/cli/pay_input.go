@@ -32,6 +32,7 @@ func addInputFlags(command *cobra.Command, options *payout.FileOptions) {
 	addColumnFlag("recipient-column", &options.RecipientColumn, "with the addresses to pay")
 	addColumnFlag("amount-column", &options.AmountColumn, "with the amounts to pay")
 	addColumnFlag("reference-column", &options.ReferenceColumn, `with the references, or "none"`)
+	addColumnFlag("currency-column", &options.CurrencyColumn, `with the currency of the amounts, or "none"`)
 	flags.Func("expected-total", "refuse the file unless its rows add up to this `amount`, in the unit of its amounts and without fees",
 		func(value string) error {
 			options.ExpectedTotal = &value

@@ -43,7 +43,8 @@ func (i *Inventory) readAllocations() (_ []protocol.Allocations, warnings []stri
 		reader.balances, err = spreadsheet.NewAmountColumn(table, columnBalance, spreadsheet.AmountFormat{}, i.Currency)
 	}
 	if err == nil {
-		err = errors.Join(table.VisitRows(reader.readRow), reader.balances.CheckSplitAmounts(), reader.totals.CheckRows())
+		err = errors.Join(reader.balances.DetectOtherCurrencies(table), table.VisitRows(reader.readRow),
+			reader.balances.CheckRows(), reader.totals.CheckRows())
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w\nThe allocations take no flags: expected one table with the columns address and balance, "+

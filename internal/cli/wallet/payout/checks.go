@@ -16,6 +16,9 @@ const minPayoutInterval = 12 * time.Hour
 
 // checkRun refuses a run that may not do what the user intends, and otherwise returns the cost of sending the rows at openIndexes.
 func (r *runner) checkRun(ctx context.Context, openIndexes []int, account *protocol.Account) (Cost, error) {
+	if err := r.journal.checkImportedNonces(); err != nil {
+		return Cost{}, err
+	}
 	if len(openIndexes) == 0 {
 		return Cost{}, r.checkFinishedBatch()
 	}
@@ -51,6 +54,11 @@ func (r *runner) checkFinishedBatch() error {
 	}
 	if r.IsBatchExplicit || journal.isInterrupted() || slices.ContainsFunc(journal.states, isUnsettled) {
 		return nil
+	}
+	if missingCount := journal.Summarize().MissingReceiptCount; missingCount > 0 {
+		return fmt.Errorf("a file named %s has sent these %d rows, and this run paid nothing. No gateway returned the receipts of %d, "+
+			"so it is unknown whether those were paid, rejected or withdrawn.\nIf this is a new payout, pass a new --batch name.\n"+
+			"If it is that payout, repeat the run with --batch %[1]q", journal.batchName, len(journal.states), missingCount)
 	}
 	period := "earlier"
 	if lastSettledTime := journal.Summarize().LastSettledTime; !lastSettledTime.IsZero() {

@@ -2,6 +2,7 @@ package payout_test
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -225,4 +226,47 @@ func TestKeysShowOtherReadingsAfterReceiptsExpire(t *testing.T) {
 		require.ErrorContains(t, err, `pass --batch "payroll.csv"`)
 	}
 	require.Len(t, ledger.debits, 2)
+}
+
+func TestRowsWithoutReceiptsAreNotCalledPaid(t *testing.T) {
+	disk, ledger, file := vfs.NewMem(), newMockLedger(), newFile("/payroll.csv", 2)
+	ledger.setStatus(client.StatusUnknown)
+	requireRun(t, disk, file, ledger, payout.Options{}, 0, "")
+	ledger.setStatus(client.StatusRejected)
+	requireRun(t, vfs.NewMem(), file, ledger, payout.Options{}, 0, "")
+	ledger.expireReceipts()
+	file.ModificationTime = time.Now().Add(time.Second)
+	requireRun(t, disk, file, ledger, payout.Options{}, 0, "it is unknown whether those were paid")
+}
+
+// repeatingPayer reports the first result twice, as for an imported key whose nonce a cross-shard payment has taken.
+type repeatingPayer struct {
+	*mockLedger
+	hasRepeated bool
+}
+
+func (p *repeatingPayer) SubmitCancellation(ctx context.Context, key string, maxFee uint64, callbacks client.Callbacks) error {
+	if p.hasRepeated {
+		return p.mockLedger.SubmitCancellation(ctx, key, maxFee, callbacks)
+	}
+	p.hasRepeated = true
+	result := p.executePayment(client.Payment{Key: key, Amount: 1}, client.StatusNotExecuted)
+	callbacks.OnDebited(result)
+	callbacks.OnResult(result)
+	return nil
+}
+
+func TestWithdrawalSkipsNoKey(t *testing.T) {
+	ledger, file := newMockLedger(), newFile("may", 1)
+	ledger.setStatus(client.StatusUnknown)
+	requireRun(t, vfs.NewMem(), file, ledger, payout.Options{}, 0, "")
+	journal, err := payout.OpenJournal(vfs.NewMem(), "/state", file, "may")
+	require.NoError(t, err)
+	defer journal.Close()
+	require.NoError(t, payout.Run(t.Context(), journal, &repeatingPayer{mockLedger: ledger}, payout.Options{
+		Withdraw: true, ProgressTimeout: time.Hour, OnStart: func(payout.Cost) error { return nil }, OnProgress: func() {},
+	}))
+	require.True(t, journal.IsClosed())
+	ledger.setStatus(client.StatusSettled)
+	requireRun(t, vfs.NewMem(), file, ledger, payout.Options{}, 0, "")
 }

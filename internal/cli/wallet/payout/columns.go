@@ -30,6 +30,8 @@ func listColumns(options FileOptions) []spreadsheet.Column {
 			return name != "" && pattern.MatchString(name)
 		}
 	}
+	currency := spreadsheet.CurrencyColumn
+	currency.Selection, currency.FlagName = options.CurrencyColumn, "--currency-column"
 	return []spreadsheet.Column{
 		columnRecipient: {
 			Names: []string{"recipient", "address", "recipientaddress", "payee", "to"}, IsRequired: true,
@@ -47,6 +49,6 @@ func listColumns(options FileOptions) []spreadsheet.Column {
 			Names: []string{"reference", "paymentreference", "ref", "memo"}, IsSynonym: matchName(referenceHeadingPattern),
 			Selection: options.ReferenceColumn, FlagName: "--reference-column",
 		},
-		columnCurrency: spreadsheet.CurrencyColumn,
+		columnCurrency: currency,
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/cli/wallet/payout"
+	"github.com/nalora/nalora/protocol"
 )
 
 // requireTextReading is testWorkbook.requireReading for a CSV file.
@@ -175,4 +176,64 @@ func TestBatchOfFileThatIsNowRefusedIsNeverPaidAgain(t *testing.T) {
 	summary := requireRun(t, vfs.NewMem(), file, ledger, payout.Options{Withdraw: true}, 0, "")
 	require.Equal(t, map[client.Status]int{client.StatusSettled: 1, payout.StatusWithdrawn: 1}, summary.StatusCounts)
 	requireRun(t, vfs.NewMem(), buildFile("next.csv", "100 INV-2027-0052", "100 INV-2027-0053"), ledger, payout.Options{}, 2, "")
+}
+
+func TestOutdatedArrayFormulaIsRefused(t *testing.T) {
+	const refusal, pending = "error: no current result", `<calcPr fullCalcOnLoad="1"/>`
+	for _, test := range []struct{ kind, result, settings, expected string }{
+		{"array", "<v>8</v>", "", "32"}, {"array", "<v/>", "", refusal}, {"array", "<v>8</v>", pending, refusal},
+		{"dataTable", "<v>8</v>", pending, refusal}, {"shared", "<v>8</v>", pending, "32"},
+	} {
+		sheet := formatSheet(formatRow("Recipient", "Tax", "Amount"),
+			formatRow("@", `<c><f t="`+test.kind+`" ref="B2:C2">{4,16}</f>`+test.result+"</c>", "32"))
+		testWorkbook{sheets: []string{sheet}, settings: test.settings}.requireReading(t, minorUnits, test.expected)
+	}
+	for refreshes, expected := range map[string]string{"0": "1", "1": "error: is refreshed when the workbook opens"} {
+		testWorkbook{sheets: []string{formatTable(formatRow("@", "1"))}, otherParts: map[string]string{
+			"xl/worksheets/_rels/sheet1.xml.rels": formatLinks(`<Relationship Type="x/queryTable" Target="../query.xml"/>`),
+			"xl/query.xml":                        `<queryTable refreshOnLoad="` + refreshes + `"/>`,
+		}}.requireReading(t, minorUnits, expected)
+	}
+}
+
+func TestEveryStatementOfUnitIsChecked(t *testing.T) {
+	const foreign = "error: the network's is EUR"
+	for text, expected := range map[string]string{
+		"Recipient;Amount;Invoice currency\n@;1;n/a\n@;5;JPY\n":               foreign,
+		"Recipient;Amount;;Ref\n@;1;EUR;a\n@;5;HUF;b\n":                       foreign,
+		"Currency;USD\nRecipient;Amount\n@;1\n":                               foreign,
+		"Payroll in CHF\nRecipient;Amount\n@;1\n":                             foreign,
+		"Payroll (ALL staff) in EUR\nRecipient;Amount;Valuta\n@;1;5.3.2027\n": "1",
+		"Name;Recipient;Amount\nBob;@;1\nRon;@;2\n":                           "3",
+		"Recipient;Amount;Team\n@;1;PHP\n@;5;Sales\n":                         "6",
+	} {
+		requireTextReading(t, text, expected)
+	}
+	options := minorUnits
+	options.AmountColumn, options.CurrencyColumn = "B", "none"
+	for heading, expectedErrors := range map[string][2]string{ // Without and with --decimals.
+		"amount_eur_cents": {"", "names minor units"}, "amountCents": {"", "names minor units"}, "Amount (Euro)": {"major unit", ""},
+		"amount_cents_usd": {"network's is EUR", "names minor units"}, "AmountUSD": {"network's is EUR", "network's is EUR"},
+		"Amount (EUR/USD)": {"major unit", "network's is EUR"}, "Amount (k)": {"scales", "scales"},
+	} {
+		for index, expectedError := range expectedErrors {
+			options.Decimals = 2 * index
+			if _, err := readText(t, "Recipient;"+heading+";Home currency\n@;1250;USD\n", options); expectedError == "" {
+				require.NoError(t, err, heading)
+			} else {
+				require.ErrorContains(t, err, expectedError, heading)
+			}
+		}
+	}
+}
+
+func TestUnquotedThousandsOfWholeUnitsAreRefused(t *testing.T) {
+	yen := payout.FileOptions{Currency: protocol.Currency{Code: "JPY"}, ShardCount: 2}
+	_, err := readText(t, "recipient,amount,reference\n@,250,500\n", yen)
+	require.ErrorContains(t, err, "250,500 is either one amount")
+	requireTextReading(t, "recipient,amount,reference\n@,250,500\n@,310,000\n", "error: is either one amount")
+}
+
+func TestResultsFileIsNotPaid(t *testing.T) {
+	requireTextReading(t, payout.ResultsHeader+"\n2,@,12500,'1001,settled,ACCC,,,,3,\n", "error: it is the results file")
 }

@@ -70,7 +70,7 @@ type FileOptions struct {
 	spreadsheet.Options
 	spreadsheet.AmountFormat
 	// Each column is a spreadsheet.Column.Selection.
-	RecipientColumn, AmountColumn, ReferenceColumn string
+	RecipientColumn, AmountColumn, ReferenceColumn, CurrencyColumn string
 	// ExpectedTotal and ExpectedRowCount, if not nil, are control sums of the payments. The total is written as the amounts are.
 	ExpectedTotal    *string
 	ExpectedRowCount *int
@@ -128,10 +128,17 @@ func (r *fileReader) readTable(input *os.File, options FileOptions) error {
 		return err
 	}
 	r.IgnoredColumns, r.IgnoredSheets = table.ListIgnoredHeadings(), table.IgnoredSheetNames
+	if !options.SkipsDisplayChecks && slices.Contains(r.IgnoredColumns, "status") && slices.Contains(r.IgnoredColumns, "iso20022") {
+		return errors.New("it is the results file of a payout; " +
+			"for its unpaid rows, run the original file with --retry-rejected or --withdraw")
+	}
 	if r.amounts, err = spreadsheet.NewAmountColumn(table, columnAmount, options.AmountFormat, options.Currency); err != nil {
 		return err
 	}
-	if err := errors.Join(table.VisitRows(r.readRow), r.amounts.CheckSplitAmounts(), r.paidTotals.CheckRows()); err != nil {
+	if options.CurrencyColumn == "" {
+		err = r.amounts.DetectOtherCurrencies(table)
+	}
+	if err := errors.Join(err, table.VisitRows(r.readRow), r.amounts.CheckRows(), r.paidTotals.CheckRows()); err != nil {
 		return err
 	}
 	if len(r.Rows) == 0 {

@@ -21,6 +21,8 @@ type Journal struct {
 	commitment *commitment   // Nil until the ledger is known to have one.
 	// isLegacyFile states that version 1 or 2 has run a file at the path of File, with all its rows.
 	isLegacyFile bool
+	// unsettledLegacyIndexes are those of the rows that its journal does not list as settled.
+	unsettledLegacyIndexes []int
 
 	batchName, journalName string
 	absolutePath           string // Of File.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -32,7 +33,43 @@ func (j *Journal) loadLegacyJournal() error {
 		return err
 	}
 	j.isLegacyFile = !slices.Contains(isListed, false)
+	j.unsettledLegacyIndexes = j.selectRows(func(state *RowState) bool { return state.Status != client.StatusSettled })
 	return log.Close()
+}
+
+// checkImportedNonces fails if a row has the result of an equal row of another file. In version 1, files in different directories
+// were separate batches, and their import gives each key to only one of them.
+func (j *Journal) checkImportedNonces() error {
+	if !j.isLegacyFile {
+		return nil
+	}
+	lines := map[uint64]int{} // By nonce.
+	for _, index := range j.unsettledLegacyIndexes {
+		lines[j.states[index].Nonce] = j.File.Rows[index].Line
+	}
+	for _, name := range j.catalog.listJournalsSince(0) {
+		if getBatchName(name) != j.batchName || name == j.absolutePath {
+			continue
+		}
+		line := 0
+		log, err := j.catalog.openJournalLog(name, func(other *RowState) {
+			if other.validUntil != 0 && other.Nonce != 0 { // Version 1 has signed it.
+				line = cmp.Or(line, lines[other.Nonce])
+			}
+		})
+		if err == nil {
+			err = log.Close()
+		}
+		if err == nil && line > 0 {
+			err = fmt.Errorf("%w: version 1 ran %s and %s separately, but they now share the name %q, and the payment for line %d is "+
+				"that of the latter. This run paid nothing.\nLook up the file's own payments with 'nalora statement', and "+
+				"pay its unpaid rows under a new --batch name", ErrBatchConflict, j.absolutePath, name, j.batchName, line)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // legacyCheck searches the payments under one batch name for a row that forbids paying the file.

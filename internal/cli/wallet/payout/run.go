@@ -281,6 +281,8 @@ func (r *runner) receiveUntil(ctx context.Context, isDone func() bool) error {
 func (r *runner) recordEvent(received *event) error {
 	if received.isLast {
 		r.awaitedCount--
+	} else if received.result.Status != client.StatusDebited {
+		return nil // The debit is that of another payment, which took an imported nonce. The last result repeats it.
 	}
 	if r.Withdraw && received.result.Receipt == nil {
 		return nil

@@ -23,6 +23,7 @@ import (
 type testWorkbook struct {
 	sheets       []string // The content of each worksheet element.
 	numberFormat string
+	otherParts   map[string]string
 	font, fill   string
 	settings     string // Follows the list of sheets.
 	sharedItems  string
@@ -78,6 +79,7 @@ func (w testWorkbook) writeFile(t testing.TB) string {
 			`<dxfs><dxf><numFmt formatCode="0,"/></dxf><dxf><font><b/></font></dxf></dxfs></styleSheet>`,
 		"xl/sharedStrings.xml": "<sst xmlns=" + mainNamespace + ">" + w.sharedItems + "</sst>",
 	}
+	maps.Copy(parts, w.otherParts)
 	var entries, links string
 	for index, content := range w.sheets {
 		state := "visible"

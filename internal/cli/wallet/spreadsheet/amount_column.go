@@ -20,8 +20,11 @@ type AmountColumn struct {
 	currency    currencyChecker
 	splitRows   []splitRow // The first of each shape.
 	// hasNumbers has the shapes for which a row shows that the column after the amounts holds numbers of its own.
-	hasNumbers map[rowShape]bool
-	isRagged   bool // Some row has more or fewer fields than the header.
+	hasNumbers      map[rowShape]bool
+	isRagged        bool // Some row has more or fewer fields than the header.
+	otherCurrencies []*otherCurrency
+	checksDisplay   bool
+	hasZeroGroup    bool // Some amount is followed by 000.
 }
 
 // splitRow is a row whose amount may continue in its next cell.
@@ -43,17 +46,10 @@ func NewAmountColumn(table *Table, columnIndex int, format AmountFormat, currenc
 	format.hasNoMinorUnit = currency.Code != "" && currency.Decimals == 0
 	column := &AmountColumn{
 		format: format, columnIndex: columnIndex, currency: currencyChecker{network: currency},
-		hasNumbers: map[rowShape]bool{},
+		hasNumbers: map[rowShape]bool{}, checksDisplay: table.checksDisplay,
 	}
 	heading := table.GetHeading(columnIndex)
-	unit, _ := parseAmountHeading(heading, currency.Code)
-	var err error
-	if unit == minorUnit && format.Decimals > 0 {
-		err = fmt.Errorf("it names minor units, but --decimals is %d", format.Decimals)
-	} else if unit != minorUnit {
-		err = column.checkMajorUnit(unit)
-	}
-	if err != nil {
+	if err := column.checkHeading(heading, table.checksDisplay); err != nil {
 		return nil, fmt.Errorf("line %d: heading %.40q: %w", table.header.line, heading, err)
 	}
 	return column, nil
@@ -74,8 +70,9 @@ func (c *AmountColumn) checkMajorUnit(name string) error {
 	return fmt.Errorf("%s is a major unit; pass its --decimals", name)
 }
 
-// ReadAmount returns the amount of row in minor units, which can be 0. Call CheckSplitAmounts after the last row.
+// ReadAmount returns the amount of row in minor units, which can be 0. Call CheckRows after the last row.
 func (c *AmountColumn) ReadAmount(row Row) (amount uint64, err error) {
+	c.recordOtherCurrencies(row)
 	text, sheet := row.Cells[c.columnIndex], row.table.source.sheet
 	if sheet != nil {
 		fieldIndex := row.table.fieldIndexes[c.columnIndex]
@@ -152,6 +149,7 @@ func (c *AmountColumn) recordSuccessor(row Row, number string) {
 		return
 	}
 	successor, _ := c.currency.cutUnit(row.getUnquotedSuccessor(c.columnIndex))
+	c.hasZeroGroup = c.hasZeroGroup || successor == "000"
 	joined := number + "," + successor
 	_, fraction, err := c.format.splitNumber(joined)
 	if errors.Is(err, errNotNumber) || (len(fraction) > c.format.Decimals && fraction == successor) {
@@ -166,7 +164,8 @@ func (c *AmountColumn) CheckSplitAmounts() error {
 	for _, split := range c.splitRows {
 		// Complete rows of whole minor units are what programs write, and there 250,101 is an amount and a reference.
 		isGenerated := c.format.Decimals == 0 && !c.isRagged && !split.shape.hasSuccessorFraction
-		if !c.hasNumbers[split.shape] && !isGenerated {
+		isTyped := c.checksDisplay && (c.format.isMajorUnit() || c.format.DecimalSeparator != "" || c.hasZeroGroup)
+		if !c.hasNumbers[split.shape] && (!isGenerated || isTyped) {
 			return fmt.Errorf(`line %d: %s is either one amount, or the amount %s and another cell; `+
 				`put the amount in quotation marks: "%[2]s" or "%[3]s"`, split.line, split.joined, split.number)
 		}

@@ -18,7 +18,8 @@ var (
 
 // CurrencyColumn is the optional column for AmountColumn.CheckCurrency.
 var CurrencyColumn = Column{
-	Names: []string{"currency"}, IsSynonym: func(heading string) bool { return currencyHeadingPattern.MatchString(NormalizeName(heading)) },
+	Names: []string{"currency"}, CanBeHidden: true,
+	IsSynonym: func(heading string) bool { return currencyHeadingPattern.MatchString(NormalizeName(heading)) },
 }
 
 // IsAmountRival is the Column.IsRival of amounts.

@@ -22,6 +22,8 @@ type Column struct {
 	IsRequired bool
 	// IsAmount states that an AmountColumn reads the column. In a workbook, Row.Cells then has the cell's unchecked value.
 	IsAmount bool
+	// CanBeHidden states that the column is only checked, so that it need not be displayed.
+	CanBeHidden bool
 	// IsSynonym, if not nil, accepts other headings.
 	IsSynonym func(heading string) bool
 	// IsRival, if not nil, accepts further headings that never select the column, but whose values a person could take for its.
@@ -253,7 +255,7 @@ func (c *headerCandidate) checkFields() error {
 			return fmt.Errorf("%s is both the %s and the %s column; %s",
 				c.describeField(fieldIndex), c.columns[firstIndex].Names[0], column.Names[0], column.getAdvice())
 		}
-		if column.Selection == "" && (column.FlagName != "" || column.IsRequired) && c.source.sheet.isColumnHidden(fieldIndex) {
+		if column.Selection == "" && !column.CanBeHidden && c.source.sheet.isColumnHidden(fieldIndex) {
 			return fmt.Errorf("the %s column %s is hidden; unhide it, or %s",
 				column.Names[0], c.describeField(fieldIndex), column.getAdvice())
 		}

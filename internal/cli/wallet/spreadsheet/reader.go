@@ -104,11 +104,11 @@ func Open(input io.Reader, columns []Column, options Options) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	if sheet := table.source.sheet; sheet != nil && sheet.unknownFeature != "" && !options.SkipsDisplayChecks {
-		return nil, fmt.Errorf("sheet %.40q has the element <%.40s>, whose effect on its cells is unknown; "+
-			"paste the values into a new workbook, or save the sheet as CSV UTF-8", sheet.name, sheet.unknownFeature)
+	if table.checksDisplay = !options.SkipsDisplayChecks; table.checksDisplay && table.source.sheet != nil {
+		if err := table.source.sheet.checkSheet(table.fieldIndexes); err != nil {
+			return nil, err
+		}
 	}
-	table.checksDisplay = !options.SkipsDisplayChecks
 	table.IgnoredSheetNames = slices.DeleteFunc(sheetNames, func(name string) bool { return name == table.source.sheet.name })
 	return table, nil
 }

@@ -75,6 +75,8 @@ type sheet struct {
 	hiddenColumns []*columnRange
 	mergedRanges  []cellRange // Each displays only its first cell, whatever the others store.
 
+	partName           string
+	formulaRanges      []formulaRange
 	conditionalFormats []*conditionalFormat
 	struckRanges       []cellRange // Those that a conditional format can strike through.
 	appearances        map[*cellStyle]styleAppearance

@@ -146,10 +146,12 @@ func (s *sheet) decodeCell(decoder *xml.Decoder, element xml.StartElement, lastI
 	if err != nil {
 		return cell, err
 	}
+	var formulaElement xml.StartElement
 	typeName, formula, hasValue := getAttribute(element, "t"), "", false
 	err = visitChildren(decoder, func(child xml.StartElement) (err error) {
 		switch name := child.Name.Local; {
 		case name == "f":
+			formulaElement = child
 			formula, err = readText(decoder)
 			s.hasFormulas, cell.isFormula, cell.isColumnSum = true, true, sumsColumn(formula, cell.index)
 			cell.isVolatile = s.book.checksDisplay && volatilePattern.MatchString(formula)
@@ -166,6 +168,7 @@ func (s *sheet) decodeCell(decoder *xml.Decoder, element xml.StartElement, lastI
 		}
 		return err
 	})
+	err = cmp.Or(err, s.recordFormulaRange(formulaElement, cell, cell.value != "" || (hasValue && typeName == "str")))
 	var isKnownType bool
 	switch cell.kind, isKnownType = cellKinds[typeName]; {
 	case err != nil:

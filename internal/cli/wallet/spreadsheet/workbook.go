@@ -141,8 +141,8 @@ func (w *workbook) decodeSheets(sheetName string) (sheets []*sheet, _ error) {
 			continue
 		}
 		next := &sheet{book: w, name: entry.Name, appearances: map[*cellStyle]styleAppearance{}, unknownFeature: w.unknownFeature}
-		sheets = append(sheets, next)
-		if err := w.parts.decodePart(w.getTarget(entry.RelationshipID), next.decodeRoot); err != nil {
+		next.partName, sheets = w.getTarget(entry.RelationshipID), append(sheets, next)
+		if err := w.parts.decodePart(next.partName, next.decodeRoot); err != nil {
 			return nil, fmt.Errorf("sheet %.40q: %w", entry.Name, err)
 		}
 	}

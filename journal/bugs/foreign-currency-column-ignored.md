@@ -1,0 +1,8 @@
+# A row in another currency was paid
+
+- **Found by:** an independent test of the clients at 48128eb.
+- **Symptom:** 50,000 JPY under the heading `Invoice currency` was paid as 50,000 EUR.
+- **Cause:** the currency column was found only by a closed list of headings.
+- **Fix:** every ignored column is checked if its heading has a word for currency, or if all its filled cells are currencies. So is a title such as `Payroll in CHF`.
+- **Cost:** a file with an unrelated currency column needs `--currency-column`.
+- **Tests:** `TestEveryStatementOfUnitIsChecked`.
