@@ -94,6 +94,7 @@ func (a *Account) recordKeyReceipt(receipt *protocol.Receipt) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.index != nil {
+		h.index.recordReceipt(receipt)
 		h.requestRefresh()
 	}
 }

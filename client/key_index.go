@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
+	"sync"
 
+	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/sdk/keyindex"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
@@ -27,6 +30,24 @@ func (s *FileStore) buildKeyDirectory(network protocol.NetworkID, address protoc
 type keyIndex struct {
 	client *Client
 	keys   *keyindex.Index
+
+	mutex       sync.Mutex
+	receiptKeys map[uint64]protocol.PaymentKey // Of verified receipts that no refresh has covered, by number.
+}
+
+// recordReceipt lets close store the key of a verified receipt. The next process then does not depend on a gateway's old history.
+func (i *keyIndex) recordReceipt(receipt *protocol.Receipt) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if len(i.receiptKeys) < api.MaxPageKeys {
+		i.receiptKeys[receipt.GetKeyNumber()] = receipt.PaymentKey
+	}
+}
+
+func (i *keyIndex) removeIndexedReceipts(keyCount uint64) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	maps.DeleteFunc(i.receiptKeys, func(number uint64, _ protocol.PaymentKey) bool { return number <= keyCount })
 }
 
 // openKeyIndex returns the index of address, which is durable if Options.Checkpoints is a FileStore. It performs no I/O.
@@ -35,7 +56,7 @@ func (c *Client) openKeyIndex(address protocol.Address) *keyIndex {
 	if store, isDurable := c.store.(keyStore); isDurable {
 		config.Directory = store.buildKeyDirectory(config.Network, address)
 	}
-	return &keyIndex{client: c, keys: keyindex.New(config)}
+	return &keyIndex{client: c, keys: keyindex.New(config), receiptKeys: map[uint64]protocol.PaymentKey{}}
 }
 
 // refresh adds every key up to a certified state of any age.
@@ -45,7 +66,7 @@ func (i *keyIndex) refresh(ctx context.Context, account *Account) error {
 		return err
 	}
 	var balance *lightclient.Balance
-	return i.keys.Update(keyindex.Source{
+	err = i.keys.Update(keyindex.Source{
 		ReadChain: func() (_ protocol.KeyChain, err error) {
 			if balance, err = acceptStale(i.client.GetBalance(ctx, token)); err != nil {
 				return protocol.KeyChain{}, err
@@ -61,6 +82,10 @@ func (i *keyIndex) refresh(ctx context.Context, account *Account) error {
 			return builder, err
 		},
 	})
+	if err == nil {
+		i.removeIndexedReceipts(balance.Account.PaymentKeys.Count)
+	}
+	return err
 }
 
 // findPoint reports whether key is among the account's first point keys. It may run concurrently with refresh. After an
@@ -71,5 +96,7 @@ func (i *keyIndex) findPoint(key protocol.PaymentKey) (point uint64, isUsed bool
 
 // close stores the newest keys and releases the index.
 func (i *keyIndex) close() {
-	_ = i.keys.Close() // Keys that are not stored are fetched again.
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	_, _ = i.keys.AppendVerifiedKeys(i.receiptKeys), i.keys.Close() // Keys that are not stored are fetched again.
 }

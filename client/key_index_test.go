@@ -151,3 +151,18 @@ func TestUnwritableKeyDirectoryIsNamed(t *testing.T) {
 		require.NotErrorIs(t, err, client.ErrKeyHistory)
 	})
 }
+
+func TestHostNeedsNoGatewayForTheKeyOfItsOwnLastPayment(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		directory := t.TempDir()
+		for _, gateway := range n.shards[0].gateways {
+			gateway.fault.Store(&gatewayFault{lacksKeys: true})
+		}
+		for number := range 3 {
+			connected := n.newClient(client.Options{Checkpoints: client.NewFileStore(directory)})
+			requirePayment(t, openAccount(connected, n.GetAccount(0, 1)), n.newPayment(fmt.Sprint("key ", number), 0), client.StatusSettled)
+			connected.Close()
+		}
+		n.requireUsedKeys(directory, 3)
+	})
+}

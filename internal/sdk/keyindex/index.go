@@ -107,6 +107,29 @@ func (x *Index) Update(source Source) error {
 	return nil
 }
 
+// AppendVerifiedKeys adds those of keysByNumber that continue the index without a gap. The first key of an account has the number 1.
+func (x *Index) AppendVerifiedKeys(keysByNumber map[uint64]protocol.PaymentKey) error {
+	x.updateMutex.Lock()
+	defer x.updateMutex.Unlock()
+	var keys []protocol.PaymentKey
+	start := getEnd(x.listRuns())
+	for number := start.Count + 1; keysByNumber[number] != (protocol.PaymentKey{}); number++ {
+		keys = append(keys, keysByNumber[number])
+	}
+	if len(keys) == 0 || x.isClosed {
+		return nil
+	}
+	builder := x.NewBuilder(start, start.Extend(keys...))
+	if err := builder.AddKeys(keys); err != nil {
+		builder.Discard()
+		return err
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.runs, x.isLoaded = slices.Concat(x.runs, builder.runs), true
+	return nil
+}
+
 func (x *Index) extendRuns(source Source) (err error) {
 	var candidates []*run
 	if !x.isLoaded && x.config.Directory != "" {
