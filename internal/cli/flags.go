@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -71,6 +72,30 @@ func makeIntegerFlagsDecimal(command *cobra.Command) {
 	})
 	for _, subcommand := range command.Commands() {
 		makeIntegerFlagsDecimal(subcommand)
+	}
+}
+
+// nonEmptyValue refuses an empty value, which an unset shell variable gives. Commands would treat it as an absent flag.
+type nonEmptyValue struct{ pflag.Value }
+
+func (v nonEmptyValue) Set(text string) error {
+	if err := v.Value.Set(text); err != nil || strings.TrimSpace(text) != "" {
+		return err
+	}
+	return errors.New("the value is empty; pass a value, or omit the flag")
+}
+
+// refuseEmptyFlags applies nonEmptyValue to the text flags of command and all its descendants. Only a reference can be empty.
+func refuseEmptyFlags(command *cobra.Command) {
+	command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
+		if kind := flag.Value.Type(); (kind == "func" || strings.Contains(kind, "string") || strings.HasSuffix(kind, "Slice")) &&
+			flag.Name != "reference" {
+			// pflag omits the default of an empty list from the help only for its own types.
+			flag.Value, flag.DefValue = nonEmptyValue{flag.Value}, strings.TrimPrefix(flag.DefValue, "[]")
+		}
+	})
+	for _, subcommand := range command.Commands() {
+		refuseEmptyFlags(subcommand)
 	}
 }
 

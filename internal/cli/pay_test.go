@@ -109,7 +109,7 @@ func TestEditedPayoutPaysNoRowTwice(t *testing.T) {
 	user.requireFailure("resemble 3 of the 3 unpaid rows", "pay", "copy.csv", "--dry-run")
 	user.requireFailure("on the ledger", "pay", "copy.csv", "--state", "empty")
 	user.requireFailure("had paid these 3 rows", "pay", "may.csv", "--state", "empty")
-	user.requireFailure("the batch name has 0 bytes", "pay", "may.csv", "--batch", "")
+	user.requireFailure("the value is empty", "pay", "may.csv", "--batch", "")
 	for _, rows := range [][]string{{"1,7", "10,rent", "100,late"}, {"1,007", "10,rent"}, {"1,007", "10,rent", "100,late", "100,late"}} {
 		writePayout("copy.csv", rows...)
 		user.requireFailure("the batch has other rows", "pay", "copy.csv", "--batch", batchName, "--allow-duplicates")

@@ -59,6 +59,7 @@ func Execute(root *cobra.Command) int {
 	})
 	addUsageToArgumentErrors(root)
 	makeIntegerFlagsDecimal(root)
+	refuseEmptyFlags(root)
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0

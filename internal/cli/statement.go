@@ -135,7 +135,7 @@ func formatStatementSummary(summary *jsonview.Statement, currency protocol.Curre
 		text += fmt.Sprintf(", from %s to %s",
 			currency.FormatAmount(*summary.OpeningBalance), currency.FormatAmount(*summary.ClosingBalance))
 	}
-	return text + "."
+	return fmt.Sprintf("%s. The account is %s.", text, summary.Address)
 }
 
 // printFeedStatus writes to the standard error, so that the standard output holds only entries.

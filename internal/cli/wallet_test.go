@@ -48,7 +48,7 @@ func TestWalletCommands(t *testing.T) {
 	user.requireFailure("no receipt found for a payment from or to", "wallet", "status", id)
 	user.requireFailure("names another payment", asAlice("send", bob, "101", "--key", key)...)
 	user.requireFailure("the payment came first", asAlice("cancel", "--key", key)...)
-	user.requireFailure("invalid payment key", asAlice("send", bob, "1", "--key", "")...)
+	user.requireFailure("the value is empty", asAlice("send", bob, "1", "--key", "")...)
 	user.requireFailure("fee_above_limit", asAlice("send", bob, "1", "--max-fee", "0")...)
 	user.requireFailure("insufficient_funds", asAlice("send", bob, "5000")...)
 	require.Equal(t, []string{"898", "100"}, []string{user.readBalance("alice.key"), user.readBalance("bob.key")})

@@ -3,9 +3,12 @@ package configfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -50,10 +53,36 @@ func decodeTOML(path string, data []byte, target any) error {
 		}
 		return fmt.Errorf("%s:%d: %w", path, line, err)
 	}
+	var document map[string]any
+	if err = cmp.Or(err, toml.Unmarshal(data, &document)); err == nil {
+		err = checkAmbiguity("", document)
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// checkAmbiguity fails if value, that of key, has a time that depends on the local time zone, or two keys that
+// differ only in case, which the decoder takes for one.
+func checkAmbiguity(key string, value any) (err error) {
+	switch value := value.(type) {
+	case toml.LocalDate, toml.LocalDateTime, toml.LocalTime:
+		return fmt.Errorf("key %q: %s has no offset, expected a time such as 2027-03-01T00:00:00Z", key, value)
+	case []any:
+		for _, element := range value {
+			err = cmp.Or(err, checkAmbiguity(key, element))
+		}
+	case map[string]any:
+		spellings := map[string]string{}
+		for _, name := range slices.Sorted(maps.Keys(value)) {
+			if other, isRepeated := spellings[strings.ToLower(name)]; isRepeated {
+				return fmt.Errorf("key %q repeats key %q", other, name)
+			}
+			spellings[strings.ToLower(name)], err = name, cmp.Or(err, checkAmbiguity(name, value[name]))
+		}
+	}
+	return err
 }
 
 // EncodeFile atomically replaces the file at path with value as TOML.

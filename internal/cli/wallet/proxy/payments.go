@@ -91,6 +91,9 @@ func (s *server) handlePayment(ctx context.Context, request *http.Request) (stat
 }
 
 func (s *server) handleTransaction(ctx context.Context, request *http.Request) (status int, body any, err error) {
+	if err := s.Account.ValidatePayment(client.Payment{}); errors.Is(err, client.ErrReadOnly) {
+		return 0, nil, err
+	}
 	var signed struct {
 		Transaction string `json:"transaction"`
 	}

@@ -150,3 +150,10 @@ func TestEscapeText(t *testing.T) {
 		require.Equal(t, expected, spreadsheet.EscapeText(value))
 	}
 }
+
+func TestLocalNumbersDatesAndBooleansAreEscaped(t *testing.T) {
+	for _, value := range []string{"R2027", "RM100", "Rp1000", "R$ 100", "kr 100", "S/ 100", "lei 100", "Mo 1.5.", "BENAR", "ІСТИНА"} {
+		require.Equal(t, "'"+value, spreadsheet.EscapeText(value))
+	}
+	require.Equal(t, "PO 2027-001", spreadsheet.EscapeText("PO 2027-001"))
+}

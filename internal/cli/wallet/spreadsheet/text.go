@@ -21,7 +21,14 @@ var (
 	// embeddedFormulaPattern matches what becomes a formula where the semicolon is the delimiter.
 	embeddedFormulaPattern = regexp.MustCompile(`;([ "]*[=+@-])`)
 	booleanWords           = strings.Fields(`true false wahr falsch vrai faux verdadero falso verdadeiro vero waar onwaar sant falskt
-		sand falsk sann usann tosi epätosi prawda fałsz pravda nepravda igaz hamis doğru yanliş yanlış истина ложь`)
+		sand falsk sann usann tosi epätosi prawda fałsz pravda nepravda igaz hamis doğru yanliş yanlış истина ложь
+		benar salah adevărat fals істина хибність хиба cert tõene väär tiesa netiesa melas patiess aplams točno netočno tačno netačno
+		resnično neresnično вярно невярно αληθές ψευδές αληθεσ ψευδεσ egiazkoa faltsua đúng sai`)
+	// currencySymbols are the symbols of letters that a locale reads as part of a number.
+	currencySymbols = strings.Fields(`r rm rp rs kr s l lei ft kč zł kn km din lek lekë q bs gs b c n k ksh tsh ush sh rd fr sfr tl nt ls lt
+		руб р грн лв ден дин`)
+	// numericDatePattern matches a weekday before a date in digits.
+	numericDatePattern = regexp.MustCompile(`^\pL+[.,]? *(\d\d?[./]\d\d?([./](\d{2,4})?)?|\d{1,4}-\d\d?-\d{1,4})( |$)`)
 )
 
 // getDateWords returns the words that dates contain in any language, each with whether it is a month.
@@ -76,12 +83,15 @@ func IsConvertible(value string) bool {
 		return slices.Contains(booleanWords, strings.ToLower(strings.TrimSpace(value)))
 	}
 	words, hasMonth := splitWords(value), false
+	if len(words) == 1 && (isCurrencyName(words[0], "") || slices.Contains(currencySymbols, words[0])) {
+		return true
+	}
 	for _, word := range words {
 		isMonth, isDateWord := getDateWords()[word]
 		if !isDateWord {
-			return len(words) == 1 && isCurrencyName(word, "")
+			return false
 		}
 		hasMonth = hasMonth || isMonth
 	}
-	return hasMonth
+	return hasMonth || numericDatePattern.MatchString(value)
 }

@@ -1,0 +1,8 @@
+# An empty `--delegation` gave an empty statement
+
+- **Found by:** an independent test of statements at 48128eb.
+- **Symptom:** with an unset variable, the reader's own empty statement was "proved complete" and replaced the firm's.
+- **Cause:** commands compared a flag's value with `""` to find out whether it was passed.
+- **Fix:** `Execute` makes every flag of every command refuse an empty value, except `--reference`. The summary of a statement names its account.
+- **Cost:** a script that passes an empty value to get the default must omit the flag.
+- **Test:** `TestEveryFlagRefusesEmptyValue`.
