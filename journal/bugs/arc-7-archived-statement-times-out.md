@@ -13,6 +13,8 @@
 - A lookup is a job that outlives its request by 90 s, and has no timeout of its own. A repeated request joins it, also that of a released client.
 - `send_heartbeats` and `allow_short_page` let a client see that a gateway is working. The SDK lowers its minimum rate only after a round in which no gateway was faster, so one slow gateway still cannot hold a statement.
 
+With stores that took 104 ms, and 2,000 payments in as many segments, the statement took 96 s, that of the last third 51 s, and a payout from an empty state directory 165 s. The three ran at once, in one run with all nodes on four shared cores.
+
 **Not chosen.** A cache of ranges would keep progress only while a search fits into it. Heartbeats for every client would end the streams of released ones. Heartbeats that extend a timeout would let a dishonest gateway withhold for ever.
 
 **Cost.** A gateway keeps working for up to 90 s for a client that has left. A slow statement first tries every gateway, so each of them does part of the work.

@@ -11,6 +11,9 @@ A search tries the segment of the account's last hit first.
 
 The SDK asks with `skip_archive`, and moves what two gateways defer to a lane with its own timeouts and its own view of the gateways. After 5 s without a result, `LookUpKeys` asks for one key directly, and ends only if that brings nothing either.
 
+In one run with stores that took 106 ms, 1,000 repeats from a few segments settled within 3.0 s, and 200 new payments beside them within 0.1 s each. The finished payout took 11 s on a second host.
+A new proxy of an account with over 40,000 keys needed 17 s for its first payment.
+
 **Not chosen.** Answering `PENDING` at once needs no new field, but the SDK takes that for a failing gateway, and other clients would have to poll.
 
 **Cost.** Two more round trips for an archived repeat. Each archived result has its own proof.
