@@ -7,7 +7,7 @@ RELEASE_PLATFORMS ?= $(shell go env GOOS)/$(shell go env GOARCH)
 
 WITH_TOOLS = PATH="$(CURDIR)/.tools/bin:$$PATH"
 
-.PHONY: build docs web node test test-sweeps test-external race mutations fuzz lint format cross-compile release check-generated check-install check-upgrade clean
+.PHONY: build docs web node test test-sweeps test-external known-issues race mutations fuzz lint format cross-compile release check-generated check-install check-upgrade clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -30,6 +30,10 @@ test-external: web/node_modules
 	$(WITH_TOOLS) go test -timeout 30m -tags external -run '^TestExternal' ./...
 	go -C benchmarks/cometbft test ./...
 
+# The expected failures of the README's known issues. Their outcomes are printed, and do not fail the target.
+known-issues:
+	scripts/run-known-issues
+
 node:
 	@scripts/fetch-tools node
 
@@ -42,11 +46,11 @@ web: web/node_modules
 	cd web && $(WITH_TOOLS) npm run build
 
 # The tests that run networks in real time have timeouts, which `make test` enforces. Instrumented nodes take four times the CPU time,
-# so here only a race fails those tests. The simulator runs each network in one goroutine, and is left out.
+# so here only a race, a panic or a hang fails those tests. The simulator runs each network in one goroutine, and is left out.
 REAL_TIME_PACKAGES = cmd/nalora-bench internal/cli internal/gateway
 race:
 	scripts/check-races -short -timeout 60m $$(go list ./... | grep -v -e '/simulation$$' $(REAL_TIME_PACKAGES:%=-e '/%$$'))
-	scripts/check-races --only-races -short -timeout 15m -parallel 2 $(REAL_TIME_PACKAGES:%=./%)
+	scripts/check-races --ignore-assertions -short -timeout 30m -parallel 2 $(REAL_TIME_PACKAGES:%=./%)
 
 # Builds the simulator or the proxies' fault test with each seeded bug, and expects it to fail.
 mutations:

@@ -289,7 +289,8 @@ func TestForgedTransactionIsNeverSentAndLearnsNoReceipt(t *testing.T) {
 	require.Equal(t, []subscription.Outcome{{Err: protocol.ErrInvalidSignature}}, forged.TakeOutcomes())
 }
 
-func TestBurstOfOneSenderDoesNotStarveOthers(t *testing.T) {
+// countTransactionsAheadOfWallet returns how many transactions execute until that of a wallet which follows a burst.
+func countTransactionsAheadOfWallet(t *testing.T) int {
 	const blockTransactions = 1000
 	f := newFixture(t)
 	refusals := f.submitVerified(0, 1, 100_000).TakeOutcomes()
@@ -303,7 +304,11 @@ func TestBurstOfOneSenderDoesNotStarveOthers(t *testing.T) {
 		f.advanceTime(100 * time.Millisecond)
 	}
 	require.Contains(t, f.executed, identity{sender: newContent(1, 1).Sender.KeyHash, nonce: 1})
-	require.LessOrEqual(t, executedCount, windowTransactions+2*mempool.MaxBatchTransactions,
+	return executedCount
+}
+
+func TestBurstOfOneSenderDoesNotStarveOthers(t *testing.T) {
+	require.LessOrEqual(t, countTransactionsAheadOfWallet(t), windowTransactions+2*mempool.MaxBatchTransactions,
 		"the wallet waits for the window, not for the burst")
 }
 

@@ -14,12 +14,9 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// measureGapBesideSlowMembers returns the longest time between two blocks. From 3 s on, the validators from firstSlowIndex to
+// startShardWithSlowMembers starts a shard under load. From 3 s on, the validators from firstSlowIndex to
 // lastSlowIndex have roundTrip, and pause for processingTime at each proposal.
-func measureGapBesideSlowMembers(
-	t *testing.T, name byzantine.Name, firstSlowIndex, lastSlowIndex int, roundTrip, processingTime time.Duration,
-) (longestGap time.Duration) {
-	t.Helper()
+func startShardWithSlowMembers(name byzantine.Name, firstSlowIndex, lastSlowIndex int, roundTrip, processingTime time.Duration) *shard {
 	const firstFaultyIndex, faultyCount = 2, 6
 	p := drawPlan(behaviorTestSeed)
 	p.selectBehavior(name)
@@ -52,12 +49,21 @@ func measureGapBesideSlowMembers(
 		h.startProcess()
 	}
 	s.startLoad()
-	for w.isFaultPeriod() {
-		w.RunFor(10 * time.Millisecond)
-		longestGap = max(longestGap, w.Now()-s.progress.committedAt)
+	return s
+}
+
+// measureGapBesideSlowMembers returns the longest time between two blocks of startShardWithSlowMembers.
+func measureGapBesideSlowMembers(
+	t *testing.T, name byzantine.Name, firstSlowIndex, lastSlowIndex int, roundTrip, processingTime time.Duration,
+) (longestGap time.Duration) {
+	t.Helper()
+	s := startShardWithSlowMembers(name, firstSlowIndex, lastSlowIndex, roundTrip, processingTime)
+	for s.isFaultPeriod() {
+		s.RunFor(10 * time.Millisecond)
+		longestGap = max(longestGap, s.Now()-s.progress.committedAt)
 	}
 	t.Log("longest gap:", longestGap)
-	require.Nil(t, w.violation)
+	require.Nil(t, s.violation)
 	return longestGap
 }
 

@@ -1,0 +1,104 @@
+//go:build external
+
+package client_test
+
+import (
+	"context"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
+	"github.com/nalora/nalora/internal/testnet/knownissue"
+	"github.com/nalora/nalora/protocol"
+)
+
+func TestKnownIssuePayGivesUpOnSilentGateways(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		n.shards[0].setFaults(&gatewayFault{isPaused: true})
+		time.AfterFunc(40*time.Second, n.clearFaults)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		result, err := n.openHost().Pay(ctx, n.newPayment("invoice-1", 0))
+		assert.Equal(knownissue.ExpectFailure(t), client.StatusSettled, result.Status, err)
+	})
+}
+
+func TestKnownIssueSlowClockFailsFirstCall(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		const clockLag = 30 * time.Minute
+		requirePayment(t, n.openHost(), n.newPayment("invoice-1", 0), client.StatusSettled)
+		n.shards[0].Update(func(chain *ledgertest.Chain) {
+			chain.AppendBlockAt(protocol.NewTimestamp(time.Now().Add(clockLag)), protocol.Body{})
+		})
+		n.shards[0].setFaults(&gatewayFault{dateOffset: clockLag, tokenClockOffset: clockLag})
+		account := n.openHost()
+		_, firstErr := account.LookUpKey(t.Context(), "invoice-1")
+		_, err := account.LookUpKey(t.Context(), "invoice-1")
+		require.NoError(t, err)
+		assert.NoError(knownissue.ExpectFailure(t), firstErr)
+	})
+}
+
+// restartingSigner fails while isDown is set.
+type restartingSigner struct {
+	client.Signer
+	isDown atomic.Bool
+}
+
+func (s *restartingSigner) Sign(ctx context.Context, message []byte) (protocol.Signature, error) {
+	if s.isDown.Load() {
+		return protocol.Signature{}, syscall.ECONNREFUSED
+	}
+	return s.Signer.Sign(ctx, message)
+}
+
+func TestKnownIssueFeedEndsWhileSignerRestarts(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		owner := n.GetAccount(0, 2)
+		signer := &restartingSigner{Signer: client.NewKeySigner(owner.Key)}
+		account := n.newClient(client.Options{}).OpenAccount(client.AccountConfig{Address: owner.Address, Signer: signer})
+		time.AfterFunc(11*time.Minute, func() { // The next stream needs a new token.
+			signer.isDown.Store(true)
+			n.shards[0].stallFor(30 * time.Second)
+			time.AfterFunc(30*time.Second, func() { signer.isDown.Store(false) })
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 13*time.Minute)
+		defer cancel()
+		assert.ErrorIs(knownissue.ExpectFailure(t), account.FollowEntries(ctx, 0, func(*protocol.Receipt) error { return nil }),
+			context.DeadlineExceeded)
+	})
+}
+
+func TestKnownIssueFaultyGatewayDelaysPhone(t *testing.T) {
+	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+		const stall = 5500 * time.Millisecond
+		n.shards[0].setFaults(&gatewayFault{reportInterval: time.Second, isWithholding: true})
+		n.shards[0].stallFor(stall)
+		time.AfterFunc(stall, n.shards[0].repairIdleGateways)
+		_, cost := wallet.settlePayment(0)
+		assert.Less(knownissue.ExpectFailure(t), cost.duration-stall, 3*time.Second)
+	})
+}
+
+func TestKnownIssueRetiredUnionSignsGatewayList(t *testing.T) {
+	runOnNetwork(t, shortEpochs, func(t *testing.T, n *mockNetwork) {
+		successor := protocol.Union{Threshold: 1, Keys: []protocol.PublicKey{n.DeriveKey("next union").PublicKey()}}
+		n.shards[0].Update(func(chain *ledgertest.Chain) {
+			resolution := protocol.NewResolutionOperation(chain.ApproveResolution(protocol.ResolutionContent{Union: &successor}))
+			require.Zero(t, chain.AppendTransactions(chain.SignOperation(chain.GetAccount(3), resolution)).Receipts[0].Reason)
+		})
+		time.Sleep(sleepDuration)
+		n.publishList(n.signList(nil, n.addGateways("retired"), nil))
+		connected := n.newClient(client.Options{})
+		_, err := openAccount(connected, n.GetAccount(0, 1)).GetBalance(t.Context())
+		require.NoError(t, err)
+		time.Sleep(10 * time.Second)
+		assert.Equal(knownissue.ExpectFailure(t), n.config.Gateways, connected.ListGateways())
+	})
+}
