@@ -48,6 +48,14 @@ func checkLostNodeCount(order *ceremony.Content) error {
 	return nil
 }
 
+// checkReplaceableOrder fails unless path is absent, empty or an earlier restart order.
+func checkReplaceableOrder(path string) error {
+	if order, err := loadRestartOrder(path); err == nil && order.IssuedAt != 0 {
+		return nil
+	}
+	return checkReplaceable(path)
+}
+
 // saveRestartOrder also prints everything that an approval signs.
 func saveRestartOrder(command *cobra.Command, path string, order *ceremony.Order) error {
 	if err := configfile.EncodeJSONFile(path, restartOrderFile{restartOrderFileVersion, *order}); err != nil {
@@ -112,7 +120,7 @@ func newProposeRestartCommand() *cobra.Command {
 			"shard must have responded, unless the order names it as lost. The union approves it with 'nalora union approve-restart', " +
 			"and validators with more than 2/3 of the stake start with 'nalora node --restart-order'.",
 	}, func(command *cobra.Command, settings *config.Node) error {
-		if err := checkLostNodeCount(&order.Content); err != nil {
+		if err := errors.Join(checkLostNodeCount(&order.Content), checkReplaceableOrder(outputPath)); err != nil {
 			return err
 		}
 		status, err := waitForLostVoteLogs(command.Context(), settings.AdminListen, &order.Content)

@@ -22,6 +22,7 @@ func TestRestartCeremonyEndsTheStallOfAMistakenRestoredFlag(t *testing.T) {
 	user.runCommand("wallet", "send", payee, "7")
 	const configPath = "net/validator-0-0/config.toml"
 	user.requireFailure("this validator is voting", "validator", "propose-restart", "--config", configPath)
+	user.requireFailure("is not an output of this command", "validator", "propose-restart", "--config", configPath, "--output", "payee.key")
 	absent, isRunning := user.readValidatorStatus("net/validator-0-3/config.toml")
 	require.True(t, isRunning)
 
