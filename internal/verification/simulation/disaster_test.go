@@ -51,15 +51,6 @@ func (s *shard) rollBackAfter(duration time.Duration) {
 	}
 }
 
-func (s *shard) cutOffHost(h *host, duration time.Duration) {
-	s.network.addRule(duration, func(from, to *host) time.Duration {
-		if from == h || to == h {
-			return dropMessage
-		}
-		return 0
-	})
-}
-
 // requireMissingBlocks expects the condition on a quorum, which are the signers of the certificate that a witness has shown.
 func (s *shard) requireMissingBlocks(t *testing.T) {
 	t.Helper()

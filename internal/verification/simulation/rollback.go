@@ -81,20 +81,67 @@ func (s *shard) injectRollback() {
 			h.loseDisk(loss)
 		}
 	}
-	isWaiting := func(h *host) bool {
-		return h.process == nil || h.getHeight() < uint64(len(s.history)) ||
-			!slices.Contains(h.listConditionCodes(), health.CodeVoteLogsLost)
-	}
 	s.runWhen(checkInterval, func() bool {
 		s.checkNothingIsSigned("before the restart ceremony")
-		return !slices.ContainsFunc(s.validators, isWaiting)
-	}, func() { s.RunAfter(time.Second, s.holdCeremony) })
+		return !slices.ContainsFunc(s.validators, s.isUnreadyForCeremony)
+	}, func() { s.RunAfter(time.Second, s.startCeremonies) })
+}
+
+// startCeremonies sometimes lets less than a quorum start with an order that the others never use, before the real ceremony.
+func (s *shard) startCeremonies() {
+	var participants []*host
+	committee := s.getCommittee()
+	for _, index := range s.random.Perm(len(s.validators)) {
+		extended := append(slices.Clone(participants), s.validators[index])
+		if !hasQuorum(&committee.Document, func(memberIndex int) bool {
+			return slices.ContainsFunc(extended, func(h *host) bool { return h.id == committee.Directory.NodeKeys[memberIndex] })
+		}) {
+			participants = extended
+		}
+	}
+	if s.random.IntN(3) > 0 {
+		s.holdCeremony()
+		return
+	}
+	s.countEvent("unused restart order")
+	order := s.proposeRestart()
+	order.Approve(s.unionKey)
+	s.restartWithOrder(order, participants...)
+	s.RunAfter(2*time.Second, func() {
+		s.checkNothingIsSigned("without the consent of a quorum")
+		s.runWhen(checkInterval, func() bool { return !slices.ContainsFunc(s.validators, s.isUnreadyForCeremony) }, s.holdCeremony)
+	})
+}
+
+func (s *shard) isUnreadyForCeremony(h *host) bool {
+	return h.process == nil || h.getHeight() < uint64(len(s.history)) || !slices.Contains(h.listConditionCodes(), health.CodeVoteLogsLost)
+}
+
+// injectAbsentNode cuts off one node until some step of the ceremony. In half of the runs order names it as lost.
+func (s *shard) injectAbsentNode(order *ceremony.Order) {
+	absent := drawElement(s.random, slices.Concat(s.validators, s.gateways)...)
+	duration := drawDuration(s.random, time.Millisecond, 5*time.Second)
+	s.impairHosts(duration, absent)
+	s.cutOffHost(absent, duration)
+	if s.random.IntN(2) == 0 {
+		order.LostNodes = append(order.LostNodes, absent.id)
+	}
+}
+
+func (s *shard) cutOffHost(h *host, duration time.Duration) {
+	s.network.addRule(duration, func(from, to *host) time.Duration {
+		if from == h || to == h {
+			return dropMessage
+		}
+		return 0
+	})
 }
 
 // holdCeremony restarts the validators with an order while the other shards are cut off.
 func (s *shard) holdCeremony() {
 	s.countEvent("restart ceremony")
 	order := s.proposeRestart()
+	s.injectAbsentNode(order)
 	order.Approve(s.unionKey)
 	// The order abandons these views. The checks of the commits still cover every block that was final in them.
 	maps.DeleteFunc(s.votes.votes, func(key viewKey, _ []*signedVote) bool {

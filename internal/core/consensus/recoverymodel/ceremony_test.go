@@ -23,6 +23,11 @@ func (m *model) applySignRestart(s *state, a action) bool {
 	if !hasProbed || v.highestView >= m.restartView || (a.argument != v.notarizedView && m.mutation != withoutHighestBlock) {
 		return false
 	}
+	for member := range m.countValidators() {
+		if m.awaitsAllMembers && s.validators[member].notarizedView > v.notarizedView {
+			return false
+		}
+	}
 	if v.fence != noFence {
 		v.probedView, v.quorumView, v.fence = m.restartView, m.restartView, m.getFence(v, m.restartView)
 	}
@@ -74,4 +79,11 @@ func TestCeremonyMustExtendTheHighestNotarizedBlock(t *testing.T) {
 // The model has no witnesses, so this is the risk that the union accepts: a final block that no participant knows.
 func TestCeremonyAfterLostLogsCanRevertAnUnwitnessedBlock(t *testing.T) {
 	assert.NotEmpty(t, searchCeremonies(t, model{restartable: anyEmpty}).fork)
+}
+
+// A, B and D hold 66%, so one holder of each final block keeps its disk.
+func TestCeremonyThatAwaitsEveryMemberRevertsNothingThatOneHolds(t *testing.T) {
+	restartable := diskFaults{currentDisk: allValidators, emptyDisk: 0b01011}
+	assert.Empty(t, searchCeremonies(t, model{restartable: restartable, awaitsAllMembers: true, reportsOnlyBlocks: true}).fork)
+	assert.NotEmpty(t, searchCeremonies(t, model{restartable: restartable, reportsOnlyBlocks: true}).fork)
 }

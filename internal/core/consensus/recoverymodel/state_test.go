@@ -64,6 +64,8 @@ type model struct {
 	hasTimelyReplies bool
 	// awaitsActiveReplies makes a probe find the shard stopped only if restarted responders are a quorum, as before that wait ends.
 	awaitsActiveReplies bool
+	// awaitsAllMembers makes a signer of a restart order hear every member first, as if the order named none as lost.
+	awaitsAllMembers bool
 	// limitsFaultyStake permits the loss of a log only while the Byzantine, unrecovered and rolled-back stake stays below a third.
 	limitsFaultyStake bool
 
