@@ -51,6 +51,8 @@ type Config struct {
 	ObserveSuccessor func(now time.Time, isClaimed, isProved bool)
 	// GetBufferedHeader optionally returns the newest verified header of another shard that no block holds yet, or nil.
 	GetBufferedHeader func(source protocol.ShardID) *protocol.CertifiedHeader
+	// IsOnAbandonedBranch optionally reports whether header belongs to the branch of a fork that the operator has given up.
+	IsOnAbandonedBranch func(header *protocol.Header) bool
 	// DiscardSlices drops the buffered slices of source. It is set with GetBufferedHeader. See Checker.IsAbandoned.
 	DiscardSlices func(now time.Time, source protocol.ShardID)
 }
@@ -162,7 +164,8 @@ func (c *Checker) Handle(now time.Time, from peer.ID, payload []byte) error {
 }
 
 func (c *Checker) respondToOtherShard(requester peer.ID, shard protocol.ShardID, epoch uint64, record *orderRecord) {
-	response := &message{epoch: epoch, header: c.findCreditedHeader(shard)}
+	pending := c.findPendingHeader(shard)
+	response := &message{epoch: epoch, header: pickHigher(c.credited[shard], pending), hasPendingSlices: pending != nil}
 	if record != nil && record.isSaved && !record.isRevoked {
 		response.recordedOrderHash = &record.hash
 	}

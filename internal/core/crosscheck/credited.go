@@ -30,10 +30,10 @@ func (h creditedHeaders) addSlices(added []protocol.Slice) {
 	}
 }
 
-// findCreditedHeader returns the newest header of source that a stored block carries, or nil. An unfinalized block counts, because
+// findPendingHeader returns the newest header of source that an unfinalized block carries, or nil. Such a block counts, because
 // it may be final with all its certificates lost.
-func (c *Checker) findCreditedHeader(source protocol.ShardID) *protocol.CertifiedHeader {
-	headers := slices.Clone(c.credited)
+func (c *Checker) findPendingHeader(source protocol.ShardID) *protocol.CertifiedHeader {
+	headers := make(creditedHeaders, len(c.credited))
 	for _, hash := range c.config.Chain.ListPendingHashes() {
 		if block := c.config.Chain.GetPendingBlock(hash); block != nil {
 			headers.addSlices(block.Body.Slices)

@@ -23,6 +23,13 @@ func (c *Checker) GetCursor(shard protocol.ShardID) *protocol.Channel {
 	return &q.cursors[shard].Channel.Channel
 }
 
+// coversResponder reports whether the recorded cursor of shard includes every slice that the sender of response has accepted.
+func (c *Checker) coversResponder(shard protocol.ShardID, response *message) bool {
+	known := c.query.cursors[shard]
+	return !response.hasPendingSlices && known != nil && response.cursor != nil &&
+		known.Tip.Header.Height >= response.cursor.Tip.Header.Height
+}
+
 // recordCursor ignores a cursor, which may be nil, that is too old or whose committee is unknown.
 func (c *Checker) recordCursor(shard protocol.ShardID, cursor *Cursor) error {
 	if c.ownOrder == nil || cursor == nil || shard == c.shard {

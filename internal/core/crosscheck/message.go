@@ -30,9 +30,11 @@ type message struct {
 	isRequest bool
 	epoch     uint64 // The epoch whose committee the requester can verify.
 	// header is the requester's tip, or the responder's newest header up to the end of epoch.
-	header   *protocol.CertifiedHeader
-	cursor   *Cursor // Only in a response from another shard.
-	evidence *Evidence
+	header *protocol.CertifiedHeader
+	cursor *Cursor // Only in a response from another shard.
+	// hasPendingSlices means that an unfinalized block of the responder may advance cursor.
+	hasPendingSlices bool
+	evidence         *Evidence
 	// survey is only in a request, and surveyEntries in its response. header is then the highest that the responder has verified.
 	survey        *surveyRequest
 	surveyEntries *surveyEntries
@@ -48,6 +50,7 @@ func (m *message) Code(c *codec.Codec) {
 	c.Varint(&m.epoch)
 	codec.Optional(c, &m.header, (*protocol.CertifiedHeader).Code)
 	codec.Optional(c, &m.cursor, (*Cursor).code)
+	c.Bool(&m.hasPendingSlices)
 	codec.Optional(c, &m.evidence, (*Evidence).Code)
 	codec.Optional(c, &m.survey, (*surveyRequest).code)
 	codec.Optional(c, &m.surveyEntries, (*surveyEntries).code)

@@ -100,6 +100,11 @@ func (c *Checker) tickQuery(now time.Time) time.Time {
 
 func (c *Checker) handleResponse(now time.Time, from peer.ID, shard protocol.ShardID, response *message) error {
 	q, document := &c.query, c.getDocument()
+	isAbandoned := shard != c.shard && response.header != nil && c.config.IsOnAbandonedBranch != nil &&
+		c.config.IsOnAbandonedBranch(&response.header.Header)
+	if isAbandoned {
+		response.header = nil
+	}
 	c.compareHeader(from, response.header)
 	if response.epoch != document.Epoch {
 		return nil
@@ -134,6 +139,9 @@ func (c *Checker) handleResponse(now time.Time, from peer.ID, shard protocol.Sha
 	}
 	if hash := response.recordedOrderHash; shard != c.shard && c.ownOrder != nil && (hash == nil || *hash != c.ownOrder.hash) {
 		return nil // It can still vote for a slice that this response does not show.
+	}
+	if isAbandoned && !c.coversResponder(shard, response) {
+		return nil
 	}
 	q.responders = append(q.responders, from)
 	q.remoteCounts[shard]++

@@ -27,3 +27,18 @@ func (r *Relay) DiscardSlices(now time.Time, source protocol.ShardID) {
 	r.offered[source], r.broadcast[source] = progress{}, progress{}
 	r.earlyOffers = slices.DeleteFunc(r.earlyOffers, func(offer earlyOffer) bool { return offer.slice.Source.Header.Shard == source })
 }
+
+// AddStoredSlices verifies and buffers the slices of a block of this shard. It reports false while one does not fit.
+func (r *Relay) AddStoredSlices(stored []protocol.Slice) (isBuffered bool, _ error) {
+	committed, head := r.alignInboxes()
+	for _, slice := range stored {
+		channel := r.inbound[slice.Source.Header.Shard]
+		if r.config.IsAbandoned != nil && r.config.IsAbandoned(&slice.Source) {
+			continue
+		}
+		if err := channel.add(slice, committed, head); err != nil || channel.getEnd().isBefore(getEnd(&slice)) {
+			return false, err
+		}
+	}
+	return true, nil
+}

@@ -33,6 +33,8 @@ func (r *Replica) ListConditions(now time.Time) (conditions []health.Condition) 
 	}
 	if engine.RestartErr != nil {
 		conditions = append(conditions, health.CodeRestartPending.NewCondition("%v", engine.RestartErr))
+	} else if err := r.checkSliceReplay(); err != nil && engine.Phase >= consensus.PhaseActive {
+		conditions = append(conditions, health.CodeRestartPending.NewCondition("%v", err))
 	}
 	if engine.IsDuplicate {
 		conditions = append(conditions, health.CodeDuplicateProcess.NewCondition("this one does not vote"))

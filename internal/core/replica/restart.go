@@ -87,6 +87,10 @@ func (a *application) CheckRestart(now time.Time) error {
 			return fmt.Errorf("it waits for shard %d to prove its cursor in a block after the order, and to record the order", shard)
 		case own.Inbox.Size > a.checker.GetCursor(shard).Outbox.Size:
 			return fmt.Errorf("it waits for shard %d, which lacks a block whose transfers this shard has credited", shard)
+		case a.config.AbandonedBranch != nil:
+			if err := a.checkAbandonedBranch(head, shard, a.checker.GetCursor(shard)); err != nil {
+				return err
+			}
 		case isCursorAhead(a.checker.GetCursor(shard), &own, head.Committee.Document.Epoch):
 			return fmt.Errorf("shard %d has accepted a certified block that is missing, and the shard does not continue without it", shard)
 		}

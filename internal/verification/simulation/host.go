@@ -26,18 +26,19 @@ const (
 
 // host is one machine. It outlives its processes.
 type host struct {
-	shard        *shard
-	index        int // In world.hosts.
-	name         string
-	id           peer.ID
-	nodeKey      *protocol.PrivateKey
-	consensusKey *protocol.PrivateKey   // Nil for a gateway.
-	steppedKeys  []*protocol.PrivateKey // consensusKey and its successors.
-	startCount   uint64
-	restartOrder *ceremony.Order
-	clockOffset  time.Duration
-	behavior     byzantine.Name
-	mayLoseDisk  bool
+	shard           *shard
+	index           int // In world.hosts.
+	name            string
+	id              peer.ID
+	nodeKey         *protocol.PrivateKey
+	consensusKey    *protocol.PrivateKey   // Nil for a gateway.
+	steppedKeys     []*protocol.PrivateKey // consensusKey and its successors.
+	startCount      uint64
+	restartOrder    *ceremony.Order
+	abandonedBranch *chain.Chain
+	clockOffset     time.Duration
+	behavior        byzantine.Name
+	mayLoseDisk     bool
 
 	disk    disk
 	process *process // Nil while the host is down.
@@ -217,7 +218,7 @@ func (p *process) openReplica() (*replica.Replica, error) {
 		},
 		Signer: signer, SignerDirectory: signerDirectory, IsRestored: h.disk.needsRestoredFlag,
 		Network: p, Compute: p, Random: random, Logger: logger,
-		MaxCatchUpBytes: s.plan.maxCatchUpBytes, Instances: p, RestartOrder: h.restartOrder,
+		MaxCatchUpBytes: s.plan.maxCatchUpBytes, Instances: p, RestartOrder: h.restartOrder, AbandonedBranch: h.abandonedBranch,
 	})
 }
 

@@ -81,9 +81,19 @@ func TestCeremonyAfterLostLogsCanRevertAnUnwitnessedBlock(t *testing.T) {
 	assert.NotEmpty(t, searchCeremonies(t, model{restartable: anyEmpty}).fork)
 }
 
-// A, B and D hold 66%, so one holder of each final block keeps its disk.
+// C, D and E hold 65%, so one holder of each final block keeps its disk.
 func TestCeremonyThatAwaitsEveryMemberRevertsNothingThatOneHolds(t *testing.T) {
-	restartable := diskFaults{currentDisk: allValidators, emptyDisk: 0b01011}
+	restartable := diskFaults{currentDisk: allValidators, emptyDisk: 0b11100}
 	assert.Empty(t, searchCeremonies(t, model{restartable: restartable, awaitsAllMembers: true, reportsOnlyBlocks: true}).fork)
-	assert.NotEmpty(t, searchCeremonies(t, model{restartable: restartable, reportsOnlyBlocks: true}).fork)
+	// The random search does not reach this trace, in which the absent B alone holds a final block.
+	trace := parseTrace(t, `C.propose BCD.notarize BCD.finalize(1) A.restart CD.restart(2)
+		ACD.reply(ACD) ACD.reprobe ACD.reply(ACD) ACD.signRestart`)
+	for _, awaitsAllMembers := range []bool{false, true} {
+		m := model{
+			stakes: stallStakes, restartable: restartable, restartLimit: 3, awaitsAllMembers: awaitsAllMembers,
+			termLength: 1, restartTerm: 4, termLimit: 9, leaderOffset: 1,
+		}
+		s, _ := m.replayTrace(trace)
+		assert.Equal(t, awaitsAllMembers, m.findNotarized(&s, 0, m.restartView) == noProposal)
+	}
 }
