@@ -864,7 +864,7 @@ var NaloraError = class extends Error {
 var callbackName = "naloraModuleStarted";
 var stallTimeoutMs = 3e4;
 async function openCompressedModule() {
-  const url = new URL("./nalora-7f51902abd6f8d22.wasm.xz", import.meta.url);
+  const url = new URL("./nalora-7ed173de8f57fd54.wasm.xz", import.meta.url);
   if (url.protocol === "file:") {
     const specifier = "node:fs/promises";
     const { readFile } = await import(
@@ -920,6 +920,7 @@ function loadModule() {
 
 // src/index.ts
 var keepAliveIntervalMs = 6e4;
+var maxDecimals = 18;
 function isWellFormed(text) {
   return typeof text === "string" && !/\p{Surrogate}/u.test(text);
 }
@@ -994,7 +995,11 @@ var Wallet = class _Wallet {
     if (BigInt.asUintN(64, minorUnits) !== minorUnits) {
       throw new NaloraError("invalid_input", `minorUnits is ${minorUnits}, expected 0 to 2 ** 64 - 1`);
     }
-    return this.#module.formatAmount(String(minorUnits), currency?.code ?? "", currency?.decimals ?? 0);
+    const decimals = currency?.decimals ?? 0;
+    if (!Number.isInteger(decimals) || decimals < 0 || decimals > maxDecimals) {
+      throw new NaloraError("invalid_input", `decimals is the ${typeof decimals} ${decimals}, expected an integer from 0 to ${maxDecimals}`);
+    }
+    return this.#module.formatAmount(String(minorUnits), checkText("code", currency?.code ?? ""), decimals);
   }
   /** Proves 1 to 1,000 consecutive entries of the history, the oldest first. lastSequence is at most Balance.entryCount. */
   async listEntries(firstSequence, lastSequence) {
