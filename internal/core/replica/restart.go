@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -61,6 +62,9 @@ func (a *application) CheckRestart(now time.Time) error {
 	order := a.config.RestartOrder
 	if err := order.VerifyApprovals(&a.chain.GetCommitted().Registry.Union); err != nil {
 		return fmt.Errorf("the union has not approved it: %w", err)
+	}
+	if a.fetcher.mirrored.hasCertificates() {
+		return errors.New("a certified block is missing: the signer directory holds a certificate above this validator's blocks")
 	}
 	if stored := a.chain.GetNotarizationAbove(order.Epoch, order.BlockView); stored != nil {
 		return fmt.Errorf("this validator stores a notarization of view %d without its block %s, which may be final",

@@ -37,11 +37,7 @@ func TestCeremonyKeepsFinalBlocksThatOnlyMirrorsHold(t *testing.T) {
 			s.loseDataAndVoteLogs(t)
 			s.requireNoVotes(t, 5*time.Second)
 			height = len(s.history)
-			order := s.proposeRestart()
-			order.Approve(s.unionKey)
-			s.restartWithOrder(order, s.validators...)
-			s.RunFor(4 * time.Second)
-			require.Nil(t, s.violation)
+			s.attemptCeremony(t)
 			assert.Greater(t, len(s.history), height)
 		})
 	}
@@ -86,15 +82,39 @@ func TestValidatorsReportTheBlocksBetweenAGatewayAndTheirMirrors(t *testing.T) {
 				for _, h := range s.validators {
 					assert.Contains(t, h.listConditionCodes(), health.CodeBlocksMissing)
 				}
-				order := s.proposeRestart()
-				order.Approve(s.unionKey)
-				s.restartWithOrder(order, s.validators...)
-				s.RunFor(4 * time.Second)
-				require.Nil(t, s.violation)
+				s.attemptCeremony(t)
 				assert.Len(t, s.history, height)
 			})
 		}
 	}
+}
+
+func TestMirroredCertificatesOfALaterEpochPreventACeremony(t *testing.T) {
+	s := startQuietWorld(t, 1, 5*time.Second)
+	s.cutOffHost(s.gateways[0], 6*time.Second)
+	s.injectIsolation(6 * time.Second)
+	s.RunFor(4 * time.Second)
+	require.Positive(t, s.getCommittee().Document.Epoch)
+	for _, h := range s.validators { // The mirrors begin again within the new epoch.
+		require.NoError(t, h.disk.memory.RemoveAll(mirrorDirectory))
+	}
+	s.RunFor(2 * time.Second)
+	s.loseDataAndVoteLogs(t)
+	height := len(s.history)
+	s.RunFor(5 * time.Second)
+	s.attemptCeremony(t)
+	assert.Len(t, s.history, height)
+	assert.Contains(t, s.validators[0].describeConditions(), "the signer directory holds a certificate")
+}
+
+// attemptCeremony restarts every validator with an approved order, and expects no violation.
+func (s *shard) attemptCeremony(t *testing.T) {
+	t.Helper()
+	order := s.proposeRestart()
+	order.Approve(s.unionKey)
+	s.restartWithOrder(order, s.validators...)
+	s.RunFor(4 * time.Second)
+	require.Nil(t, s.violation)
 }
 
 // damageMirroredBlock flips a bit in each of the mirror's copies of block.
