@@ -31,8 +31,9 @@ test-external: web/node_modules
 	go -C benchmarks/cometbft test ./...
 
 # The expected failures of the README's known issues. Their outcomes are printed, and do not fail the target.
-known-issues:
-	scripts/run-known-issues
+known-issues: web/node_modules
+	scripts/fetch-tools chromium
+	$(WITH_TOOLS) scripts/run-known-issues
 
 node:
 	@scripts/fetch-tools node

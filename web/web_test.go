@@ -125,10 +125,15 @@ func TestExternalEvidenceSurvivesAnotherWalletWithTheSameStorage(t *testing.T) {
 	runScript(t, "fork.js", serveHistory(time.Millisecond), serveHistory(2*time.Millisecond))
 }
 
-func TestExternalPageAndPackageOnTheDevnet(t *testing.T) {
+func buildProgram(t *testing.T) string {
 	program := filepath.Join(t.TempDir(), "nalora")
 	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", program, "../cmd/nalora").CombinedOutput()
 	require.NoError(t, err, "%s", output)
+	return program
+}
+
+func TestExternalPageAndPackageOnTheDevnet(t *testing.T) {
+	program := buildProgram(t)
 	t.Run("input", func(t *testing.T) { runScript(t, "input.js") })
 	t.Run("currency", func(t *testing.T) {
 		t.Parallel()
