@@ -96,8 +96,9 @@ func (f *duplicateFinder) resemblesUnpaidRow(payment Payment) bool {
 	return false
 }
 
-func (f *duplicateFinder) addEarlierPayment(earlier earlierPayment) {
-	for _, key := range listMatchKeys(earlier.Payment) {
+// addEarlierPayment makes earlier the match of the rows that resemble intended.
+func (f *duplicateFinder) addEarlierPayment(intended Payment, earlier earlierPayment) {
+	for _, key := range listMatchKeys(intended) {
 		if match, isUnpaid := f.matches[key]; isUnpaid && match == nil {
 			f.matches[key] = new(earlier)
 		}
@@ -116,7 +117,7 @@ func (f *duplicateFinder) searchJournal(journalName string) error {
 	}
 	for id, isEarlierPayment := range mayHavePaid {
 		if isEarlierPayment {
-			f.addEarlierPayment(earlierPayment{Payment: id.Payment, batchName: getBatchName(journalName)})
+			f.addEarlierPayment(id.Payment, earlierPayment{Payment: id.Payment, batchName: getBatchName(journalName)})
 		}
 	}
 	return log.Close()
@@ -150,7 +151,7 @@ func (f *duplicateFinder) addEntry(debit *protocol.Receipt) {
 		}
 	}
 	if !f.isOwnKey[debit.PaymentKey] && !f.isOwnNonce[debit.Nonce] {
-		f.addEarlierPayment(earlierPayment{Payment: payment, time: debit.Time})
+		f.addEarlierPayment(payment, earlierPayment{Payment: getPayment(debit), time: debit.Time})
 	}
 }
 
