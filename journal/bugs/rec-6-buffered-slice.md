@@ -14,11 +14,14 @@ The nodes of a shard pass orders on to each other.
 | --- | --- |
 | Wait for every member of every other shard | A faulty member can keep a slice on purpose, and one dead node of 375 would stop the ceremony. |
 | Record the order in the destination's ledger | A shard that is stalled too cannot certify it, and the channel's format is part of every proof. |
-| Refuse slices by their block time | It rests on clocks, and would refuse the closing block of a shard that resumes without the order for ever. |
+| Refuse all slices by their block time alone | It rests on clocks, and would refuse the closing block of a shard that resumes without the order for ever. |
 | A durable promise by a quorum, which a quorum of the source can revoke | Chosen. |
+
+The first fix covered only the order's epoch. If the reverted blocks pass a boundary, both branches have the same keys in the next epoch, and a simulated run still credited such a slice.
+Views do not order the branches there, so those slices are refused by their block time, which the revocation makes harmless.
 
 **Cost.** One more file, `signer/restarts.log`. Undelivered transfers of kept blocks wait until the source continues. After an order that never took effect, credits pause for about a second.
 
-**Left open.** A destination's validator that loses its signer directory forgets the promise until a peer passes the order on. A node that joins after the union has replaced its keys cannot verify an older order.
+**Left open.** A reverted block of a later epoch whose time is ahead of the order is not recognized. A destination's validator that loses its signer directory forgets the promise until a peer passes the order on. A node that joins after the union has replaced its keys cannot verify an older order.
 
-**Tests.** `TestSliceThatAnAbsentValidatorHasBufferedIsNotCreditedAfterTheCeremony`, and `TestOrderThatNeverTookEffectDoesNotBlockCredits` for the revocation.
+**Tests.** `TestSliceThatAnAbsentValidatorHasBufferedIsNotCreditedAfterTheCeremony`, `TestBufferedSliceOfAnAbandonedLaterEpochIsNotCredited`, and `TestOrderThatNeverTookEffectDoesNotBlockCredits` for the revocation.

@@ -18,12 +18,14 @@ type revocation struct {
 	isRevoked  bool
 }
 
-// IsAbandoned reports whether a recorded restart order of its shard may abandon the block of source.
+// IsAbandoned reports whether a recorded restart order of its shard may abandon the block of source. Views start anew in each
+// epoch, so in a later one than the order's only the block time tells the branches apart.
 func (c *Checker) IsAbandoned(source *protocol.CertifiedHeader) (isAbandoned bool) {
 	vote := &source.Certificate.Vote
 	for _, record := range c.orders {
-		if record.Shard == vote.Shard && record.Shard != c.shard && record.Epoch == vote.Epoch && vote.View < record.view &&
-			vote.HeaderHash != record.BlockHash && !record.isRevoked {
+		isEarlier := (vote.Epoch == record.Epoch && vote.View < record.view && vote.HeaderHash != record.BlockHash) ||
+			(vote.Epoch > record.Epoch && source.Header.Time < record.IssuedAt)
+		if record.Shard == vote.Shard && record.Shard != c.shard && isEarlier && !record.isRevoked {
 			record.needsCheck, isAbandoned = true, true
 		}
 	}
@@ -41,7 +43,7 @@ func (c *Checker) requestRevocations() {
 	}
 }
 
-// serveRevocation responds if this node has committed a finalization of a view that order skips.
+// serveRevocation responds if this node has committed a finalization of a view that order skips, or has closed its epoch earlier.
 func (c *Checker) serveRevocation(requester peer.ID, order *ceremony.Order) {
 	record, newest := newOrderRecord(order), c.config.Chain.Tip()
 	c.runForPeer(requester, func() {
@@ -53,7 +55,8 @@ func (c *Checker) serveRevocation(requester peer.ID, order *ceremony.Order) {
 		if newest == nil {
 			return
 		}
-		if vote := &newest.Certificate.Vote; vote.Epoch == order.Epoch && order.BlockView < vote.View && vote.View < record.view {
+		vote := &newest.Certificate.Vote
+		if vote.Epoch == order.Epoch && vote.View < record.view && (vote.View > order.BlockView || newest.Header.IsClosing()) {
 			c.sendMessage(requester, &message{revokedOrderHash: &record.hash})
 		}
 	}, func() {})

@@ -46,16 +46,11 @@ func (c *Checker) findOrder(hash protocol.Hash) *orderRecord {
 	return nil
 }
 
-// isObsolete reports whether record is of another shard, and of an epoch whose slices the ledger no longer accepts.
-func (c *Checker) isObsolete(record *orderRecord) bool {
-	return record.Shard != c.shard && c.config.Chain.GetCommitted().Channels[record.Shard].PeerEpoch > record.Epoch
-}
-
 func (c *Checker) isOwnNetwork(order *ceremony.Order) bool {
 	return order.Network == c.network && int(order.Shard) < len(c.credited)
 }
 
-// recordOrder returns the record of order. It returns nil if order is nil, obsolete or not approved by this shard's union.
+// recordOrder returns the record of order. It returns nil if order is nil, too old to keep, or not approved by this shard's union.
 func (c *Checker) recordOrder(now time.Time, order *ceremony.Order) *orderRecord {
 	if order == nil || !c.isOwnNetwork(order) {
 		return nil
@@ -66,11 +61,10 @@ func (c *Checker) recordOrder(now time.Time, order *ceremony.Order) *orderRecord
 	}
 	ofShard := slices.DeleteFunc(slices.Clone(c.orders), func(known *orderRecord) bool { return known.Shard != order.Shard })
 	isFull := len(ofShard) >= maxOrdersPerShard
-	if c.isObsolete(record) || (isFull && record.view <= ofShard[0].view) ||
-		order.VerifyApprovals(&c.config.Chain.GetCommitted().Registry.Union) != nil {
+	if (isFull && record.view <= ofShard[0].view) || order.VerifyApprovals(&c.config.Chain.GetCommitted().Registry.Union) != nil {
 		return nil
 	}
-	c.orders = slices.DeleteFunc(c.orders, func(known *orderRecord) bool { return c.isObsolete(known) || (isFull && known == ofShard[0]) })
+	c.orders = slices.DeleteFunc(c.orders, func(known *orderRecord) bool { return isFull && known == ofShard[0] })
 	c.orders = append(c.orders, record)
 	slices.SortStableFunc(c.orders, func(first, second *orderRecord) int { return cmp.Compare(first.view, second.view) })
 	c.config.Logger.Info("recording a restart order", "shard", order.Shard, "epoch", order.Epoch, "view", record.view)
@@ -85,13 +79,13 @@ func (c *Checker) recordOrder(now time.Time, order *ceremony.Order) *orderRecord
 	return record
 }
 
-// drawOrder returns a random order to pass on, or nil.
+// drawOrder returns a random order to pass on, or nil. The newest is drawn in half of the calls.
 func (c *Checker) drawOrder() *ceremony.Order {
-	current := slices.DeleteFunc(slices.Clone(c.orders), func(record *orderRecord) bool { return record.isRevoked || c.isObsolete(record) })
+	current := slices.DeleteFunc(slices.Clone(c.orders), func(record *orderRecord) bool { return record.isRevoked })
 	if len(current) == 0 {
 		return nil
 	}
-	return current[c.config.Random.IntN(len(current))].Order
+	return current[min(c.config.Random.IntN(2*len(current)), len(current)-1)].Order
 }
 
 // maintainOrders runs once per retry.MaxTimeout.

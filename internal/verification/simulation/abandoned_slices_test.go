@@ -30,7 +30,20 @@ func requireCreditedOutbox(t *testing.T, source, destination *shard, minSize uin
 
 func TestSliceThatAnAbsentValidatorHasBufferedIsNotCreditedAfterTheCeremony(t *testing.T) {
 	t.Parallel()
-	s := startQuietWorld(t, 13, 24*time.Hour)
+	startQuietWorld(t, 13, 24*time.Hour).abandonBufferedSlices(t)
+}
+
+// Both branches have the same keys in the next epoch, so its abandoned certificates verify.
+func TestBufferedSliceOfAnAbandonedLaterEpochIsNotCredited(t *testing.T) {
+	t.Parallel()
+	s := startQuietWorld(t, 13, 32*time.Second)
+	s.RunFor(26 * time.Second)
+	s.cutOffHost(s.gateways[0], 3500*time.Millisecond) // The first abandoned transfer follows the boundary.
+	s.RunFor(time.Second)
+	s.abandonBufferedSlices(t)
+}
+
+func (s *shard) abandonBufferedSlices(t *testing.T) {
 	other := s.shards[1]
 	relayer, isPartitioned, isPaused, isSourceSilent := other.validators[3], true, false, false
 	s.network.addRule(disasterPeriod, func(from, to *host) time.Duration {
@@ -42,6 +55,9 @@ func TestSliceThatAnAbsentValidatorHasBufferedIsNotCreditedAfterTheCeremony(t *t
 	})
 	s.RunFor(time.Second)
 	s.rollBackAfter(4 * time.Second)
+	for _, h := range s.validators {
+		h.disk.needsRestoredFlag = true
+	}
 	s.cutOffHost(s.gateways[0], disasterPeriod) // No new transfer replaces the abandoned ones.
 	isPartitioned, isPaused = false, true
 	s.RunFor(4 * time.Second)
