@@ -79,8 +79,8 @@ func makeIntegerFlagsDecimal(command *cobra.Command) {
 type nonEmptyValue struct{ pflag.Value }
 
 func (v nonEmptyValue) Set(text string) error {
-	if err := v.Value.Set(text); err != nil || strings.TrimSpace(text) != "" {
-		return err
+	if strings.TrimSpace(text) != "" {
+		return v.Value.Set(text)
 	}
 	return errors.New("the value is empty; pass a value, or omit the flag")
 }
