@@ -6,7 +6,7 @@
 
 **Cause.** A node listed the whole archive once. Later listings began just below its next upload.
 
-**Fix.** A node lists again from [the first hole](arc-3-archive-hole-unreported.md), which it reports meanwhile. With a retention it reports none before the first segment, and lists from the genesis once a minute.
+**Fix.** A node lists again from [the first hole](arc-3-archive-hole-unreported.md), which it reports meanwhile. After a retention it reports none before the first segment, and lists from the genesis once a minute.
 
 **Cost.** Those listings, for at most 5% of the time.
 

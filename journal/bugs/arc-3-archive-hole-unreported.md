@@ -9,6 +9,6 @@
 **Fix.** Each series finds the first height that the required copies, and each copy, do not list. A hole lowers `nalora_archive_height`, raises `archive_failing`, and is listed again until it is filled.
 `nalora_archive_copy_height` shows each copy. The completion passes over a hole, and a failed scrub is repeated until it passes. The manual replaces one store at a time.
 
-**Cost.** While a copy is behind, a node lists the stores every 5 s at most, and for at most 5% of the time. With a retention, a hole before the archive's first segment is not reported, since those blocks may have expired.
+**Cost.** While a copy is behind, a node lists the stores every 5 s at most, and for at most 5% of the time. The first version also [reported expired blocks as a hole](expired-blocks-reported-as-archive-hole.md).
 
 **Test.** `TestHoleBelowTheStoredBlocksIsReportedUntilItIsFilled`.

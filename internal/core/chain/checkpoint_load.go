@@ -15,10 +15,10 @@ import (
 const checkpointReadBytes = 8 << 20
 
 // LoadOldestState returns a new copy of the oldest state from which the stored blocks lead to the tip:
-// the genesis state if no block is missing or there is an archive, and otherwise the checkpoint. It is safe off the loop.
+// the genesis state if no block is missing or the archive starts there, and otherwise the checkpoint. It is safe off the loop.
 func (c *Chain) LoadOldestState() (*ledger.State, error) {
 	stored := c.manifest.Load()
-	if c.config.Archive != nil || (stored.firstHeight == 1 && len(stored.gaps) == 0) {
+	if (c.config.Archive != nil && c.ReadArchiveStart(ArchivedBlocks) <= 1) || (stored.firstHeight == 1 && len(stored.gaps) == 0) {
 		return c.loadCheckpoint(checkpoint{})
 	}
 	return c.loadCheckpoint(stored.restart.checkpoint)

@@ -104,7 +104,7 @@ func New(ctx context.Context, config Config) *Archive {
 	}
 	a := &Archive{ctx: ctx, config: config, prefix: fmt.Sprintf("%s/shard-%d/%s/", config.Network, config.Shard, format)}
 	a.suspensions.ends, a.memoryBudget = map[int]time.Time{}, newMemoryBudget()
-	a.blocks, a.receipts = newCatalog(a.prefix+"blocks/"), newCatalog(a.prefix+"receipts/")
+	a.blocks, a.receipts = newCatalog(a.prefix+chain.ArchivedBlocks+"/"), newCatalog(a.prefix+"receipts/")
 	a.objects, _ = lru.New[objectID, *object](cachedObjectCount) // Fails only for a size below 1.
 	a.entryPacks, _ = lru.New[entryPackID, []lazyEntry](cachedEntryPackCount)
 	a.transferPacks, _ = lru.New[packID, []transfer](cachedTransferPackCount)

@@ -72,6 +72,7 @@ func (a *Archiver) addSeries(names *catalog, build func(segment) ([][]byte, erro
 	added := &series{Archiver: a, catalog: names, buildFrames: build, verifyObject: verify}
 	added.digests, _ = lru.New[segment, protocol.Hash](cachedDigestCount) // Fails only for a size below 1.
 	added.releasedHeight.Store(a.config.Chain.GetFirstHeight())
+	added.findExpectedHeight() // Before any release.
 	added.setPending(true)
 	a.series = append(a.series, added)
 }

@@ -212,7 +212,7 @@ func TestNodeWithoutTheIdentityUploadsNothing(t *testing.T) {
 
 func TestGatewayServesOlderReceiptsThatAreUploadedAfterItsStart(t *testing.T) {
 	t.Parallel()
-	for _, retention := range []time.Duration{0, 48 * time.Hour} {
+	for _, startHeight := range []uint64{1, firstSegment.End} {
 		first, second := newStore(t), newStore(t)
 		f := newFixture(t, Config{Copies: []objectstore.Store{first, second}})
 		f.requireRelease()
@@ -223,13 +223,35 @@ func TestGatewayServesOlderReceiptsThatAreUploadedAfterItsStart(t *testing.T) {
 			}
 		}
 		renameObjects(name, "pending")
-		f.Config.Retention = retention
+		require.NoError(t, f.SaveArchiveStart("receipts", startHeight))
 		f.restartNode()
-		require.Equal(t, retention > 0, f.runArchiver() == nil)
+		require.Equal(t, startHeight > 1, f.runArchiver() == nil)
 		renameObjects("pending", name)
 		f.Now = f.Now.Add(time.Hour)
 		_ = f.runArchiver()
 		f.requireRelease()
 		f.requireArchivedHistory()
+	}
+}
+
+func TestOnlyBlocksDeletedBeforeTheFirstArchiveAreNotExpectedInIt(t *testing.T) {
+	for name, hadArchive := range map[string]bool{"new stores": true, "first archive": false} {
+		t.Run(name, func(t *testing.T) {
+			f, _, _ := newDirectoryFixture(t)
+			f.requireRelease()
+			for _, kind := range []string{"blocks", "receipts"} {
+				if !hadArchive { // As if a retention had deleted the blocks.
+					require.NoError(t, f.SaveArchiveStart(kind, 0))
+				}
+			}
+			f.archive.config.Copies = []objectstore.Store{newStore(t), newStore(t)}
+			for range 2 {
+				f.restartNode()
+				require.Equal(t, hadArchive, f.runArchiver() != nil)
+				oldest, err := f.LoadOldestState()
+				require.NoError(t, err)
+				require.Equal(t, hadArchive, oldest.Committed().Header.Height == 0, "the audit must not pass over lost objects")
+			}
+		})
 	}
 }

@@ -1,7 +1,9 @@
 package coldstore
 
 import (
+	"cmp"
 	"fmt"
+	"path"
 	"sync/atomic"
 	"time"
 )
@@ -14,22 +16,31 @@ const (
 
 // coverage is how far the copies list a series without a hole, also below the heights that the node stores.
 type coverage struct {
-	requiredHeight            atomic.Uint64            // The lowest height that the required copies do not list.
-	copyHeights               [maxCopies]atomic.Uint64 // The lowest height that each copy does not list.
-	relistAt, relistExpiredAt time.Time
+	requiredHeight                atomic.Uint64            // The lowest height that the required copies do not list.
+	copyHeights                   [maxCopies]atomic.Uint64 // The lowest height that each copy does not list.
+	relistAt, relistExpiredAt     time.Time
+	startHeight, savedStartHeight uint64
 }
 
-// findExpectedHeight returns the height from which the archive must be complete. A retention may have deleted the blocks before its
-// first segment.
+// findExpectedHeight returns the height from which the archive must be complete: the lowest that the node has stored, or seen listed,
+// since it has had an archive. The node records it, because a listing cannot tell expired blocks from lost objects.
 func (s *series) findExpectedHeight() uint64 {
-	if !s.config.Chain.HasRetention() {
-		return 1
+	c, kind := &s.coverage, path.Base(s.catalog.prefix)
+	if c.startHeight == 0 {
+		c.savedStartHeight = s.config.Chain.ReadArchiveStart(kind)
+		c.startHeight = cmp.Or(c.savedStartHeight, s.releasedHeight.Load())
 	}
-	height := s.releasedHeight.Load()
-	if segments, _ := s.catalog.listSegments(height); len(segments) > 0 {
-		return segments[0].Begin
+	if segments, _ := s.catalog.listSegments(c.startHeight); len(segments) > 0 {
+		c.startHeight = segments[0].Begin
+		c.requiredHeight.Store(0)
+		for index := range c.copyHeights {
+			c.copyHeights[index].Store(0)
+		}
 	}
-	return height
+	if c.startHeight != c.savedStartHeight && s.config.Chain.SaveArchiveStart(kind, c.startHeight) == nil { // The next step retries.
+		c.savedStartHeight = c.startHeight
+	}
+	return c.startHeight
 }
 
 // updateCoverage returns an error if fewer than the required copies list a height that the node no longer stores.
