@@ -57,11 +57,11 @@ func (c *Client) OpenAccount(config AccountConfig) *Account {
 func (a *Account) GetAddress() protocol.Address { return a.config.Address }
 
 // GetBalance is Client.GetBalance for this account.
-func (a *Account) GetBalance(ctx context.Context) (*Balance, error) {
-	balance, err := a.readBalance(ctx)
-	if a.forgetTokensIfRefused(err) { // The first token is signed before any response has shown the clock's offset.
-		return a.readBalance(ctx)
-	}
+func (a *Account) GetBalance(ctx context.Context) (balance *Balance, err error) {
+	err = a.readWithToken(func() error {
+		balance, err = a.readBalance(ctx)
+		return err
+	})
 	return balance, err
 }
 

@@ -49,6 +49,7 @@ type Client struct {
 	gateways   atomic.Pointer[gatewaySet]
 	discovery  discovery
 	operations operationLog
+	unfinished unfinishedPayments // Of Execute.
 	capacity   *semaphore.Weighted
 	workers    sync.WaitGroup
 	ctx        context.Context // Ends with Close.
@@ -70,7 +71,7 @@ func New(network *Network, options Options) (*Client, error) {
 	}
 	shardCount := len(network.Genesis.Shards)
 	c := &Client{
-		store: options.Checkpoints, options: options,
+		store: options.Checkpoints, options: options, unfinished: unfinishedPayments{byTerms: map[paymentTerms]*paymentProgress{}},
 		network: network, shards: make([]*shardLanes, shardCount),
 		tariffs: make([]atomic.Pointer[epochTariff], shardCount), blockTimes: make([]atomic.Int64, shardCount),
 		capacity: semaphore.NewWeighted(int64(cmp.Or(max(0, options.MaxPending), DefaultMaxPending))),

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -13,8 +14,6 @@ var (
 	ErrClosed = errors.New("client is closed")
 	// ErrNotFound means that no gateway returned a receipt. It is not a proof that there is none.
 	ErrNotFound = errors.New("no receipt found")
-	// ErrUnreachable means that a gateway sent no response to a request.
-	ErrUnreachable = errors.New("the gateway is unreachable")
 	// ErrUnknownSequence means that an account has no entry with a sequence number.
 	ErrUnknownSequence = errors.New("unknown sequence number")
 )
@@ -24,7 +23,12 @@ type unreachableError struct{ error }
 
 func (e unreachableError) Unwrap() error { return e.error }
 
-func (unreachableError) Is(target error) bool { return target == ErrUnreachable }
+// IsOutage reports whether a read failed with err because a gateway was unreachable or silent, so that a repeat may succeed.
+func IsOutage(err error) bool {
+	_, isUnreachable := errors.AsType[unreachableError](err)
+	_, isSignerFailure := errors.AsType[signerError](err)
+	return isUnreachable || !isSignerFailure && errors.Is(err, context.DeadlineExceeded)
+}
 
 // maxMessageBytes bounds the text of an untrusted gateway in an error.
 const maxMessageBytes = 300

@@ -66,7 +66,7 @@ func (a *Account) FollowFeed(ctx context.Context, afterSequence uint64, callback
 			return false, callbacks.OnEntry(entry)
 		},
 	}
-	return reader.readEntries(ctx)
+	return a.readWithToken(func() error { return reader.readEntries(ctx) })
 }
 
 // awaitSequence repeats CheckSequence while gateways fail or are stale, and reports that to feed.
@@ -74,10 +74,9 @@ func (a *Account) awaitSequence(ctx context.Context, sequence uint64, feed *feed
 	for {
 		err := a.CheckSequence(ctx, sequence)
 		_, isStale := errors.AsType[*lightclient.StaleError](err)
-		transientErrors := []error{
-			ErrUnreachable, context.DeadlineExceeded, lightclient.ErrBehind, lightclient.ErrUnconfirmed, lightclient.ErrRetired,
-		}
-		if !isStale && !slices.ContainsFunc(transientErrors, func(transient error) bool { return errors.Is(err, transient) }) {
+		transientErrors := []error{lightclient.ErrBehind, lightclient.ErrUnconfirmed, lightclient.ErrRetired}
+		if !isStale && !IsOutage(err) &&
+			!slices.ContainsFunc(transientErrors, func(transient error) bool { return errors.Is(err, transient) }) {
 			return err
 		}
 		if cause := cmp.Or(context.Cause(ctx), context.Cause(a.client.ctx)); cause != nil {

@@ -166,3 +166,16 @@ func TestSilentGatewayDoesNotDelayAReadAfterAStall(t *testing.T) {
 		require.Less(t, time.Since(startedAt), 8*time.Second)
 	})
 }
+
+func TestRepeatedExecutionsShareTheTransferThatTheFirstLeftPending(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		connected, submission := n.newClient(client.Options{MaxPending: 1}), client.Submission{Transaction: n.signTransfer(1, 1)}
+		n.shards[1].isStalled.Store(true)
+		for range 3 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			result, _ := connected.Execute(ctx, submission)
+			cancel()
+			require.Equal(t, client.StatusDebited, result.Status)
+		}
+	})
+}

@@ -125,7 +125,7 @@ func (a *Account) runRefreshes() {
 			}
 			h.mutex.Unlock()
 			startedAt := time.Now()
-			err := h.index.refresh(ctx, a)
+			err := a.readWithToken(func() error { return h.index.refresh(ctx, a) })
 			if err == nil && !isLoaded {
 				isLoaded = true
 				close(h.loaded)

@@ -72,8 +72,11 @@ func (a *Account) LookUpNonce(ctx context.Context, nonce uint64) (Result, error)
 func (a *Account) lookUpConsumer(ctx context.Context, identity protocol.TransactionContent) (Result, error) {
 	identity.Sender = a.config.Address
 	var receipt *protocol.Receipt
-	token, err := a.IssueToken(ctx, protocol.ScopeHistory)
-	if err == nil {
+	err := a.readWithToken(func() error {
+		token, err := a.IssueToken(ctx, protocol.ScopeHistory)
+		if err != nil {
+			return err
+		}
 		receipt, err = a.client.queryReceipt(ctx, identity.Sender.Shard,
 			func(ctx context.Context, service api.GatewayServiceClient) ([]byte, error) {
 				encodedToken := codec.Encode(token)
@@ -84,7 +87,8 @@ func (a *Account) lookUpConsumer(ctx context.Context, identity protocol.Transact
 				response, err := service.GetNonceReceipt(ctx, &api.GetNonceReceiptRequest{Token: encodedToken, Nonce: identity.Nonce})
 				return response.GetReceiptProof(), err
 			}, func(receipt *protocol.Receipt) bool { return receipt.Consumes(&identity) })
-	}
+		return err
+	})
 	switch {
 	case err != nil:
 		return Result{Nonce: identity.Nonce, Status: StatusUnknown, Err: err}, err

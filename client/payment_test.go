@@ -391,6 +391,14 @@ func TestPaymentWaitsForAGatewayBeforeItsFirstSigning(t *testing.T) {
 	}
 }
 
+func TestPaymentOutlastsSilentGatewaysBeforeItsFirstSigning(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		n.shards[0].setFaults(&gatewayFault{isPaused: true})
+		time.AfterFunc(40*time.Second, func() { n.shards[0].setFaults(nil) })
+		requirePayment(t, n.openHost(), n.newPayment("invoice", 0), client.StatusSettled)
+	})
+}
+
 func TestCloseEndsAPaymentThatWaitsForAGateway(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
 		var isDown atomic.Bool

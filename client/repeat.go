@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -9,6 +10,7 @@ import (
 
 // paymentTerms is all that a call says about its payment.
 type paymentTerms struct {
+	transactionID         protocol.Hash // Of a transaction that the caller has signed. The other fields are then zero.
 	kind                  protocol.TransactionKind
 	key, reference        string
 	recipient             protocol.Address
@@ -45,7 +47,7 @@ func isClosed(channel <-chan struct{}) bool {
 	}
 }
 
-// unfinishedPayments holds the settlements of an account that have outlasted their calls.
+// unfinishedPayments holds the payments that have outlasted their calls.
 type unfinishedPayments struct {
 	mutex   sync.Mutex
 	byTerms map[paymentTerms]*paymentProgress
@@ -74,10 +76,21 @@ func (u *unfinishedPayments) findPayment(terms paymentTerms) *paymentProgress {
 }
 
 func (s *settlement) awaitResult(ctx context.Context) (Result, error) {
-	unfinished, terms, callbacks := &s.account.unfinished, s.buildTerms(), s.callbacks
 	s.beginCall(ctx)
+	return s.account.client.awaitSharedResult(ctx, &s.account.unfinished, s.buildTerms(), &s.content, s.callbacks,
+		func(callbacks Callbacks) (Result, error) { return s.submitFirstSigning(ctx, callbacks) })
+}
+
+// awaitSharedResult is awaitResult, except that it first waits for a payment with terms that an earlier call has left in unfinished.
+func (c *Client) awaitSharedResult(
+	ctx context.Context, unfinished *unfinishedPayments, terms paymentTerms,
+	content *protocol.TransactionContent, callbacks Callbacks, start func(Callbacks) (Result, error),
+) (Result, error) {
 	if earlier := unfinished.findPayment(terms); earlier != nil && callbacks.OnResult == nil {
-		if result := s.followPayment(ctx, earlier); result.Status.IsFinal() || ctx.Err() != nil {
+		if result := earlier.followPayment(ctx, callbacks.OnDebited); result.Status.IsFinal() {
+			return result, nil
+		} else if ctx.Err() != nil {
+			result.Err = cmp.Or(result.Err, c.explainResult(content, result.Status, context.Cause(ctx)))
 			return result, result.Err
 		}
 	}
@@ -87,8 +100,9 @@ func (s *settlement) awaitResult(ctx context.Context) (Result, error) {
 		return named
 	}
 	progress := &paymentProgress{debited: make(chan struct{}), done: make(chan struct{})}
-	result, err := s.account.client.awaitResult(ctx, &s.content, callbacks, func(reporter Callbacks) (Result, error) {
-		return s.submitFirstSigning(ctx, Callbacks{
+	var startErr error
+	result, err := c.awaitResult(ctx, content, callbacks, func(reporter Callbacks) (Result, error) {
+		progress.initial, startErr = start(Callbacks{
 			OnDebited: func(result Result) {
 				progress.debit = result
 				close(progress.debited)
@@ -100,28 +114,25 @@ func (s *settlement) awaitResult(ctx context.Context) (Result, error) {
 				reporter.OnResult(result)
 			},
 		})
+		return progress.initial, startErr
 	})
-	if result.Status == StatusUnknown || result.Status == StatusDebited {
-		progress.initial = result
+	if startErr == nil {
 		unfinished.addPayment(nameTerms(result.Key), progress)
 	}
 	return result, err
 }
 
-// followPayment returns the last result of earlier, or its newest one when ctx ends.
-func (s *settlement) followPayment(ctx context.Context, earlier *paymentProgress) Result {
-	for result, debited := earlier.initial, earlier.debited; ; {
+// followPayment returns the last result, or the newest one when ctx ends. onDebited may be nil.
+func (p *paymentProgress) followPayment(ctx context.Context, onDebited func(Result)) Result {
+	for result, debited := p.initial, p.debited; ; {
 		select {
 		case <-debited:
-			if result, debited = earlier.debit, nil; s.callbacks.OnDebited != nil {
-				s.callbacks.OnDebited(result)
+			if result, debited = p.debit, nil; onDebited != nil {
+				onDebited(result)
 			}
-		case <-earlier.done:
-			return earlier.last
+		case <-p.done:
+			return p.last
 		case <-ctx.Done():
-			if !result.Status.IsFinal() {
-				result.Err = s.account.client.explainResult(&s.content, result.Status, context.Cause(ctx))
-			}
 			return result
 		}
 	}

@@ -181,7 +181,7 @@ func (s *settlement) submitSigning(ctx context.Context) (protocol.Hash, error) {
 func (s *settlement) retryWhileUnreachable(step func() error) error {
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		err := step()
-		if _, isUnreachable := errors.AsType[unreachableError](err); !isUnreachable {
+		if !IsOutage(err) {
 			return err
 		}
 		if !failover.Sleep(s.callerContext, failover.AddJitter(delay)) {

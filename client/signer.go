@@ -29,10 +29,15 @@ func (s keySigner) Sign(_ context.Context, message []byte) (protocol.Signature, 
 	return s.PrivateKey.Sign(message), nil
 }
 
+// signerError is the failure of a Signer, whose timeout is not that of a gateway.
+type signerError struct{ error }
+
+func (e signerError) Unwrap() error { return e.error }
+
 func signMessage(ctx context.Context, signer Signer, message []byte) (protocol.Signature, error) {
 	signed, err := signer.Sign(ctx, message)
 	if err != nil {
-		return signed, fmt.Errorf("sign with %s: %w", signer.PublicKey(), err)
+		return signed, signerError{fmt.Errorf("sign with %s: %w", signer.PublicKey(), err)}
 	}
 	return signed, nil
 }

@@ -190,7 +190,8 @@ func isCrossShard(transaction *protocol.Transaction) bool {
 // submission.OnResult may be nil.
 func (c *Client) Execute(ctx context.Context, submission Submission) (Result, error) {
 	callbacks := Callbacks{OnResult: submission.OnResult, OnDebited: submission.OnDebited}
-	return c.awaitResult(ctx, &submission.Transaction.TransactionContent, callbacks, func(callbacks Callbacks) (Result, error) {
+	terms, content := paymentTerms{transactionID: submission.Transaction.ID}, &submission.Transaction.TransactionContent
+	return c.awaitSharedResult(ctx, &c.unfinished, terms, content, callbacks, func(callbacks Callbacks) (Result, error) {
 		submission.OnResult, submission.OnDebited = callbacks.OnResult, callbacks.OnDebited
 		return submission.newResult(StatusUnknown, nil), c.Submit(ctx, submission)
 	})

@@ -77,6 +77,15 @@ func (a *Account) forgetTokensIfRefused(err error) bool {
 	return true
 }
 
+// readWithToken calls read, which uses IssueToken, and calls it again after forgetTokensIfRefused. A client signs its first token
+// before any response has shown the clock's offset.
+func (a *Account) readWithToken(read func() error) error {
+	if err := read(); !a.forgetTokensIfRefused(err) {
+		return err
+	}
+	return read()
+}
+
 // SignDelegation lets the holder of delegate read the account until expiresAt or the next key rotation.
 func (a *Account) SignDelegation(
 	ctx context.Context, delegate protocol.PublicKey, scope protocol.Scope, expiresAt time.Time,

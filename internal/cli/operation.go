@@ -48,7 +48,7 @@ func announceOperation(ctx context.Context, run walletRun, operation protocol.Op
 		err = proxy.NewRequestKey(key).Check(ctx, run.account)
 	} else {
 		key, err = run.account.GenerateKey(ctx)
-		for errors.Is(err, client.ErrUnreachable) && failover.Sleep(ctx, time.Second) {
+		for client.IsOutage(err) && failover.Sleep(ctx, time.Second) {
 			key, err = run.account.GenerateKey(ctx)
 		}
 	}

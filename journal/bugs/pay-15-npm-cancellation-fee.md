@@ -8,6 +8,6 @@
 
 **Fix.** It has the payment's limit, through `Account.CancelPayment`. If it is refused and the key or nonce is proved unused, the result is `expired`.
 
-**Cost.** `submitPayment` can return `expired`, after which the caller stops repeating.
+**Cost.** `submitPayment` can return `expired`, after which the caller must stop repeating. It is not final, because the key stays usable, so the reproducer's loop was adapted to end at it.
 
 **Test.** "the cancellation of an expired payment costs at most its maxFee" in `web/test/package.js`.

@@ -6,7 +6,7 @@
 
 **Cause.** A debited request held one of the 4,096 slots until its timeout. Each repeat also added a transfer that outlasted it.
 
-**Fix.** At most 1,024 requests wait longer than 3 s for a credit. Beyond that, a payment to such a shard gets 202 at its debit. A repeated `Pay` waits for the transfer that an earlier call left pending. A repeat of a signed transaction still adds one.
+**Fix.** At most 1,024 requests wait longer than 3 s for a credit. Beyond that, a payment to such a shard gets 202 at its debit. A repeated `Pay` waits for the transfer that an earlier call left pending.
 
 **Cost.** None while all shards run.
 

@@ -160,6 +160,19 @@ void test("the first balance that a clock 2 days behind reads is verified", asyn
   assert.match((await wallet.getBalance().finally(() => mock.timers.reset())).clockWarning ?? "", /clock is .* behind/);
 });
 
+void test("the first call of a wallet whose clock is 2 days behind can need the history", async () => {
+  const options = await generateOptions(pageUrl, 0);
+  const wallets = [await Wallet.open(options), await Wallet.open(options)];
+  await requestFunds(pageUrl, wallets[0].address, initialBalance);
+  mock.timers.enable({ apis: ["Date"], now: Date.now() - 48 * 3_600_000 });
+  try {
+    assert.equal((await wallets[0].pay({ key: "invoice-1", recipient: wallets[0].address, amount: 1n, maxFee: fee })).status, "settled");
+    assert.equal((await wallets[1].lookUpKey("invoice-1")).status, "settled");
+  } finally {
+    mock.timers.reset();
+  }
+});
+
 void test("a deadline that has passed costs nothing, and results name the fee that was charged", async () => {
   const { devices: [wallet], recipient } = await openDevices();
   const [payment, validUntil] = [{ key: "invoice-1", recipient, amount: 1n }, new Date(Date.now() - 60_000)];

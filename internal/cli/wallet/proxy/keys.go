@@ -114,7 +114,7 @@ func (k RequestKey) Check(ctx context.Context, account *client.Account) error {
 // key with another encoding, so that refusal waits for a new block, in which a pending payment of an earlier release would execute.
 func (k RequestKey) CheckPayment(ctx context.Context, account *client.Account) error {
 	err := k.Check(ctx, account)
-	for errors.Is(err, client.ErrUnreachable) && failover.Sleep(ctx, outageRetryDelay) {
+	for client.IsOutage(err) && failover.Sleep(ctx, outageRetryDelay) {
 		err = k.Check(ctx, account)
 	}
 	if k.ambiguity == "" || !errors.Is(err, protocol.ErrInvalidPaymentKey) {
