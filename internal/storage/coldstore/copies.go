@@ -80,6 +80,14 @@ func (s *series) ensureCopies(heights segment) (verified copySet, _ error) {
 		defer downloadPool.Put(copies[index].data)
 	}
 	check.verifyCopies(copies, nil)
+	// Another node may have repaired an object of format version 3, which this one has not listed since.
+	renamed := slices.DeleteFunc(slices.Clone(copies), func(other *segmentCopy) bool {
+		return other.name == name || !check.isFaulty(other)
+	})
+	for _, next := range renamed {
+		next.name = name
+	}
+	check.verifyCopies(renamed, nil)
 	if slices.ContainsFunc(copies, check.isFaulty) {
 		check.writeCopies(copies, name)
 	}

@@ -255,3 +255,21 @@ func TestOnlyBlocksDeletedBeforeTheFirstArchiveAreNotExpectedInIt(t *testing.T) 
 		})
 	}
 }
+
+func TestAnotherNodesRepairOfAVersion3ObjectIsFound(t *testing.T) {
+	f, first, second := newDirectoryFixture(t)
+	for _, store := range []*faultyStore{first, second} {
+		require.NoError(t, os.CopyFS(filepath.Join(store.String(), f.archive.prefix), os.DirFS("testdata/version3")))
+	}
+	f.requireRelease()
+	version3Name := f.archive.blocks.getStoredName(firstSegment, 0)
+	_, intact := readObjectFile(t, first, version3Name)
+	require.NoError(t, first.Put(t.Context(), f.archive.blocks.getName(firstSegment), intact))
+	for _, store := range []*faultyStore{first, second} {
+		require.NoError(t, store.Put(t.Context(), version3Name, []byte("damaged")))
+	}
+	_, err := f.ReadAnyBlock(1)
+	require.Error(t, err)
+	f.requireRelease()
+	f.requireArchivedHistory()
+}

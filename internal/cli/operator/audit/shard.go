@@ -113,7 +113,7 @@ func (a *shardAuditor) listUnchecked() (unchecked []string) {
 	describe := func(format string, arguments ...any) {
 		unchecked = append(unchecked, fmt.Sprintf("shard %d: ", a.config.Shard)+fmt.Sprintf(format, arguments...))
 	}
-	if firstHeight := a.chain.GetFirstHeight(); firstHeight > 1 && a.config.Archive == nil {
+	if firstHeight := min(a.chain.GetFirstHeight(), a.findReadableHeight(1)); firstHeight > 1 {
 		describe("blocks 1 to %d, which retention has deleted", firstHeight-1)
 	}
 	for _, gap := range a.chain.ListGaps() {
@@ -148,7 +148,9 @@ func (a *shardAuditor) verifyEpochs() ([]*protocol.StakeDocument, error) {
 
 // findReadableHeight returns the lowest height from minHeight on whose block the node or its archive should have.
 func (a *shardAuditor) findReadableHeight(minHeight uint64) uint64 {
-	if a.config.Archive != nil {
+	if a.config.Archive != nil && minHeight == 1 { // A retention may have deleted the first blocks before there was an archive.
+		return max(1, a.chain.ReadArchiveStart(chain.ArchivedBlocks))
+	} else if a.config.Archive != nil {
 		return minHeight
 	}
 	return a.chain.FindStoredHeight(minHeight)
