@@ -16,3 +16,6 @@ Rebuilding the pages at the payer needs re-execution, since validators keep no r
 **Left open.** A joint audit keeps reporting the acknowledgements of the abandoned branch. Blocks of that branch that only the archive still holds are not read.
 
 **Tests.** `TestKeptBranchCreditsWhatAnotherShardHasPaidIntoTheAbandonedOne` and `TestBranchWhoseTransfersAreCreditedCannotBeAbandoned`. The reproducer was adapted to pass the flag, and also checks the repeated credit.
+
+An independent test then found a case that is still open. If the paying shard holds a ceremony before the repeated credits are final, its order makes the kept branch refuse those slices, and the channel stops.
+Exempting them was rejected: that ceremony may have reverted their debits, and nothing yet proves that it has not.

@@ -16,6 +16,7 @@ import (
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/internal/core/retry"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/ceremony"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
@@ -53,6 +54,8 @@ type Config struct {
 	GetBufferedHeader func(source protocol.ShardID) *protocol.CertifiedHeader
 	// IsOnAbandonedBranch optionally reports whether header belongs to the branch of a fork that the operator has given up.
 	IsOnAbandonedBranch func(header *protocol.Header) bool
+	// MayConfirmOrder optionally reports whether this node can speak for its shard in the ceremony of another shard's order.
+	MayConfirmOrder func(now time.Time, order *ceremony.Order) bool
 	// DiscardSlices drops the buffered slices of source. It is set with GetBufferedHeader. See Checker.IsAbandoned.
 	DiscardSlices func(now time.Time, source protocol.ShardID)
 }
@@ -166,7 +169,8 @@ func (c *Checker) Handle(now time.Time, from peer.ID, payload []byte) error {
 func (c *Checker) respondToOtherShard(requester peer.ID, shard protocol.ShardID, epoch uint64, record *orderRecord) {
 	pending := c.findPendingHeader(shard)
 	response := &message{epoch: epoch, header: pickHigher(c.credited[shard], pending), hasPendingSlices: pending != nil}
-	if record != nil && record.isSaved && !record.isRevoked {
+	if record != nil && record.isSaved && !record.isRevoked &&
+		(c.config.MayConfirmOrder == nil || c.config.MayConfirmOrder(c.tickedAt, record.Order)) {
 		response.recordedOrderHash = &record.hash
 	}
 	if getBufferedHeader := c.config.GetBufferedHeader; getBufferedHeader != nil {

@@ -56,6 +56,13 @@ func (r *Replica) surveyHolders(now time.Time) (survey ceremony.Survey) {
 	return survey
 }
 
+// mayConfirmOrder reports false while a node of this shard that order does not name as lost may hold a credit that this validator lacks.
+func (r *Replica) mayConfirmOrder(now time.Time, order *ceremony.Order) bool {
+	engine := r.engine.GetStatus()
+	return engine.Phase >= consensus.PhaseActive || (needsCeremony(&engine) && !engine.LacksCertifiedBlock &&
+		!r.fetcher.mirrored.hasCertificates() && order.CheckSurvey(r.surveyHolders(now)) == nil)
+}
+
 // CheckRestart implements consensus.Application. It requires the union's approvals, a response from every node that the order does
 // not name as lost, and from every other shard a cursor that is within the order's block.
 func (a *application) CheckRestart(now time.Time) error {

@@ -117,3 +117,24 @@ func TestShardResumesAfterHalfOfItsStakeHasStartedWithAnOrder(t *testing.T) {
 	require.Nil(t, s.violation)
 	assert.Greater(t, len(s.history), height+2)
 }
+
+func TestCeremonyWaitsForTheAbsentNodesOfAStalledShard(t *testing.T) {
+	t.Parallel()
+	s, order := stallByRestoredFlag(t)
+	other, height := s.shards[1], len(s.history)
+	s.cutOffHost(other.gateways[0], disasterPeriod)
+	for _, h := range other.validators {
+		h.restartProcess(time.Millisecond)
+		h.disk.needsRestoredFlag = true
+	}
+	order.StalledShards = []protocol.ShardID{other.id}
+	order.Approve(s.unionKey)
+	s.restartWithOrder(order, s.validators...)
+	s.requireNoVotes(t, 5*time.Second)
+	order.LostNodes = append(order.LostNodes, other.gateways[0].id)
+	order.Approve(s.unionKey)
+	s.restartWithOrder(order, s.validators...)
+	s.RunFor(5 * time.Second)
+	require.Nil(t, s.violation)
+	assert.Greater(t, len(s.history), height)
+}
