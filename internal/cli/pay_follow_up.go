@@ -15,7 +15,8 @@ import (
 func (o *payOptions) writeFollowUp(journal *payout.Journal, output *payoutOutput) (string, error) {
 	if journal.File.Refusal != nil {
 		return "\nNo follow-up file was written, because the rows may differ from what the file displays. " +
-			"Copy those of its lines that the results list as withdrawn into a new file, and correct them there.", nil
+			"Unless an earlier follow-up file has paid them, " +
+			"copy those of its lines that the results list as withdrawn into a new file, and correct them there.", nil
 	}
 	var workbook bytes.Buffer
 	if err := journal.WriteFollowUp(&workbook, o.file.AmountFormat); err != nil {

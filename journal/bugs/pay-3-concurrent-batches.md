@@ -13,3 +13,5 @@
 - **Cost:** the refused batch can pay the fee of its commitment. A batch that follows another host's within 2 minutes waits 3 s or more.
 - **Tests:** `TestCopiesUnderDifferentNamesPayEachRowOnce`, `TestBatchWithoutPaymentsBlocksItsCopyUntilItIsWithdrawn`, `TestOtherSpellingOfFileNameIsNoNewBatch`,
   `TestConcurrentBatchesThatShareRowsRunInOrder`.
+- **After an independent test of the fix:** it refused a batch that 48128eb had paid in part, and advised the other batch's name. A batch that has sent payments is now compared only with
+  payments (`TestPartlyPaidBatchContinuesDespiteEarlierCommitment`).

@@ -9,3 +9,4 @@
   without paying retries twice.
 - **Cost:** an account with more than 100,000 entries in the window reads them all.
 - **Tests:** `TestRecurringPayoutKeepsItsDuplicateSearch`, `TestSearchCoversItsWholeWindow`, `TestNextMonthsFileDoesNotContinueUnfinishedBatch`.
+- **After an independent test of the fix:** a batch whose only unpaid rows were rejected skipped the check (`TestNextMonthsFileDoesNotReportRejectedBatch`).

@@ -8,3 +8,4 @@
 - **Failed attempt:** any filled cell after a reference counted as a second reading. That refused ordinary files in which the amount follows the reference.
 - **Cost:** a file whose rows omit empty last cells can be refused although nothing is shifted.
 - **Tests:** `TestShiftedRowIsRefusedWithEveryDelimiter`.
+- **After an independent test of the fix:** a delimiter after every data row was refused. It is accepted again, unless every row has a second amount.

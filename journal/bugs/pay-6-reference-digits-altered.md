@@ -12,3 +12,5 @@
 - **Remains:** the duplicate search does not know the other misreadings of 48128eb, such as a Hungarian month. For those, only the refusal of the workbook warns against a corrected copy.
 - **Cost:** some formats that were read correctly are refused too, such as `000-0000`.
 - **Tests:** `TestReferenceNeedsKnownNumberFormat`, `TestBatchOfFileThatIsNowRefusedIsNeverPaidAgain`.
+- **After an independent test of the fix:** `"INV-2027-A"000` and formats with a suffix were still paid again. The search now tries each run of digits as the number, in both directions
+  (`TestMisreadAndDisplayedReferencesAreDuplicates`). It does so for the ledger's entries, and not for rows in flight.

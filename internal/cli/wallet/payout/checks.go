@@ -52,7 +52,10 @@ func (r *runner) checkFinishedBatch() error {
 	isUnsettled := func(state RowState) bool {
 		return state.Status != client.StatusSettled && state.Reason != reasonNoReceipt
 	}
-	if r.IsBatchExplicit || journal.isInterrupted() || slices.ContainsFunc(journal.states, isUnsettled) {
+	if slices.ContainsFunc(journal.states, isUnsettled) {
+		return r.checkUnfinishedBatch()
+	}
+	if r.IsBatchExplicit || journal.isInterrupted() {
 		return nil
 	}
 	if missingCount := journal.Summarize().MissingReceiptCount; missingCount > 0 {

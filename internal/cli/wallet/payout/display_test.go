@@ -28,19 +28,23 @@ func requireTextReading(t *testing.T, text, expected string) {
 func TestTotalWithRecipientIsRefused(t *testing.T) {
 	const refusal = "error: is labelled as a total"
 	for rows, expected := range map[string]string{
-		"Alpha,@,100\nAlpha Total,@,100\nBeta,^,200":               refusal,
-		"Alpha,@,100\nBeta,^,200\nBeta,^,50\nSubtotal,^,250":       refusal,
-		"Total,@,350\nAlpha,@,100\nBeta,^,200\nBeta,^,50":          refusal,
-		"Alpha,@,10\nBeta,^,200\nAlpha,@,30\nAlpha Ergebnis,@,40":  refusal,
-		"Li,^,7\nA,@,33\nB,@,33\nC,@,33\nSous-total,@,100":         refusal,
-		"Total Energies,@,100\nTotal Energies Total,@,100":         refusal,
-		"Alpha,^,70\nTotal Energies,@,100\nTotal Energies,@,100":   "270",
-		"Summer camp,@,100\nTotally Tiles,@,100\nSuma Reddy,@,100": "300",
+		"Alpha,@,100\nAlpha Total,@,100\nBeta,^,200":                            refusal,
+		"Alpha,@,100\nBeta,^,200\nBeta,^,50\nSubtotal,^,250":                    refusal,
+		"Total,@,350\nAlpha,@,100\nBeta,^,200\nBeta,^,50":                       refusal,
+		"Alpha,@,10\nBeta,^,200\nAlpha,@,30\nAlpha Ergebnis,@,40":               refusal,
+		"Li,^,7\nA,@,33\nB,@,33\nC,@,33\nSous-total,@,100":                      refusal,
+		"Total Energies,@,100\nTotal Energies Total,@,100":                      refusal,
+		"Alpha,^,70\nTotal Energies,@,100\nTotal Energies,@,100":                "270",
+		"Li,^,100\nWing Sum Chan,@,100\nTotal Energies,^,100\nAl,@,100\nLi,^,7": "407",
+		"Lump sum 2,@,100\nLump sum 3,@,100":                                    "200",
+		"Li,^,100\nZwischentotal,@,100":                                         refusal,
+		"Summer camp,@,100\nTotally Tiles,@,100\nSuma Reddy,@,100":              "300",
 	} {
 		requireTextReading(t, "Name,Recipient,Amount\n"+rows, expected)
 	}
 	for formula, expected := range map[string]string{
-		"SUBTOTAL(9,$B$2:B2)": "error: adds up other amounts", "SUM(D3:E3)": "1; 1", "SUM(Hours!B2:B9)": "1; 1",
+		"SUBTOTAL(9,$B$2:B2)": "error: adds up other amounts", "SUM(D3:E3)": "1; 1", "SUM(Hours!B2:B9)": "1; 1", "B2": "1; 1",
+		"SUBTOTAL(109,Invoices[Amount])": refusal, "B1+B2": refusal, "SUM(B2)": refusal,
 	} {
 		sheet := formatTable(formatRow("@", "1"), formatRow("@", "<c><f>"+formula+"</f><v>1</v></c>"))
 		testWorkbook{sheets: []string{sheet}}.requireReading(t, minorUnits, expected)
@@ -57,6 +61,7 @@ func TestShiftedRowIsRefusedWithEveryDelimiter(t *testing.T) {
 		"Recipient;Ref;Amount;Note\n@;a;120;\n@;b;75;18\n":     "195",
 		"Recipient;Ref;Amount;Note\n@;a;120\n@;b;75;late\n":    "195",
 		"Name;Recipient;Amount;Ref\nLi;@;120\nAl;@;75;b\n":     "195",
+		"Recipient;Amount;Ref;Note\n@;120;a;x;\n@;75;b;y;\n":   "195",
 		"Recipient;Amount\n@;120;\n@;75;\n":                    "195",
 	} {
 		for _, delimiter := range []string{",", ";", "\t", "|"} {
@@ -78,6 +83,7 @@ func TestReferenceNeedsKnownNumberFormat(t *testing.T) {
 		{"46451", `[$-F800]dddd\,\ mmmm\ dd\,\ yyyy`, refusal},
 		{"46451.5", "hh:mm", refusal},
 		{"46451", "[$-407]mmmm yyyy", "1 März 2027"},
+		{"42", "General_)", "1 42"},
 		{"46451", "dd.mm.yyyy", "1 05.03.2027"},
 		{"42", `\R\-000"/A"`, "1 R-042/A"},
 	} {
@@ -105,6 +111,7 @@ func TestIllegibleOrStruckThroughCellIsRefused(t *testing.T) {
 		{font: `<color indexed="9"/>`, expected: illegible},
 		{font: `<color rgb="00FAFAFA"/>`, expected: illegible},
 		{font: `<sz val="1"/>`, expected: illegible},
+		{fill: `<patternFill patternType="solid"/>`, expected: illegible},
 		{fill: darkFill, expected: illegible},
 		{numberFormat: "[White]0", expected: illegible},
 		{runFont: `<color rgb="FFFFFFFF"/>`, expected: illegible},
@@ -236,4 +243,21 @@ func TestUnquotedThousandsOfWholeUnitsAreRefused(t *testing.T) {
 
 func TestResultsFileIsNotPaid(t *testing.T) {
 	requireTextReading(t, payout.ResultsHeader+"\n2,@,12500,'1001,settled,ACCC,,,,3,\n", "error: it is the results file")
+}
+
+func TestMisreadAndDisplayedReferencesAreDuplicates(t *testing.T) {
+	for numberFormat, displayed := range map[string]string{
+		`"INV-2027-A"000`: "INV-2027-A042", `"INV-2027 #"000`: "INV-2027 #042", `"RE-2027-"0000"/DE"`: "RE-2027-0042/DE",
+	} {
+		sheet := formatTable(formatRow("@", "100", `<c s="1"><v>42</v></c>`))
+		path := testWorkbook{sheets: []string{sheet}, numberFormat: numberFormat}.writeFile(t)
+		misread, err := payout.ReadRefusedFile(path, minorUnits, nil)
+		require.NoError(t, err)
+		files := []*payout.File{misread, buildFile("export.csv", "100 "+displayed)}
+		for index, file := range files {
+			ledger := newMockLedger()
+			requireRun(t, vfs.NewMem(), file, ledger, payout.Options{}, 1, "")
+			requireRun(t, vfs.NewMem(), files[1-index], ledger, payout.Options{}, 0, resemblance)
+		}
+	}
 }

@@ -57,7 +57,7 @@ func newDuplicateFinder(journal *Journal, unpaidIndexes []int, start protocol.Ti
 		for _, key := range listMatchKeys(journal.states[index].Payment) {
 			finder.matches[key] = nil
 		}
-		if row := journal.states[index]; spreadsheet.CanBeMisread(row.Reference) {
+		if row := journal.states[index]; strings.ContainsAny(row.Reference, "0123456789") {
 			key := Payment{Recipient: row.Recipient, Amount: row.Amount}
 			finder.references[key] = append(finder.references[key], row.Reference)
 		}
@@ -155,18 +155,27 @@ func (f *duplicateFinder) addEntry(debit *protocol.Receipt) {
 	}
 }
 
-// correctReference gives payment the reference of an unpaid row, if an earlier version can have misread that as its own.
+// correctReference gives payment the reference of an unpaid row, if an earlier version can have misread one as the other.
 func (f *duplicateFinder) correctReference(payment Payment) Payment {
 	if f.resemblesUnpaidRow(payment) {
 		return payment
 	}
 	key := Payment{Recipient: payment.Recipient, Amount: payment.Amount}
-	for _, displayed := range f.references[key] {
+	references, hasRows := f.references[key]
+	if !hasRows {
+		return payment
+	}
+	for _, displayed := range references {
 		for _, misread := range f.misreadings.ListMisreadings(displayed) {
 			f.corrections[Payment{key.Recipient, key.Amount, misread}] = displayed
 		}
 	}
-	delete(f.references, key)
+	f.references[key] = nil
+	for _, misread := range f.misreadings.ListMisreadings(payment.Reference) { // A follow-up file of that version has the misread text.
+		if row := (Payment{key.Recipient, key.Amount, misread}); f.resemblesUnpaidRow(row) {
+			return row
+		}
+	}
 	payment.Reference = cmp.Or(f.corrections[payment], payment.Reference)
 	return payment
 }

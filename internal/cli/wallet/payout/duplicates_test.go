@@ -146,3 +146,25 @@ func TestNextMonthsFileDoesNotContinueUnfinishedBatch(t *testing.T) {
 		requireRun(t, vfs.NewMem(), original, ledger, payout.Options{}, 1, "")
 	})
 }
+
+func TestNextMonthsFileDoesNotReportRejectedBatch(t *testing.T) {
+	ledger, june := newMockLedger(), newFile("/june/payroll.csv", 2)
+	ledger.setStatus(client.StatusRejected)
+	requireRun(t, vfs.NewMem(), newFile("/may/payroll.csv", 2), ledger, payout.Options{}, 0, "")
+	june.ModificationTime = time.Now().AddDate(0, 1, 0)
+	requireRun(t, vfs.NewMem(), june, ledger, payout.Options{}, 0, "was written later")
+}
+
+func TestPartlyPaidBatchContinuesDespiteEarlierCommitment(t *testing.T) {
+	ledger, june := newMockLedger(), newFile("/june/payroll.csv", 2)
+	ledger.setStatus(client.StatusRejected)
+	requireRun(t, vfs.NewMem(), newFile("/may/Payroll.csv", 2), ledger, payout.Options{}, 0, "")
+	ledger.setStatus(client.StatusSettled)
+	ledger.beforeReply = func() error {
+		ledger.setStatus(client.StatusRefused)
+		return nil
+	}
+	requireRun(t, vfs.NewMem(), june, ledger, payout.Options{IsBatchExplicit: true, AllowDuplicates: true}, 1, "")
+	ledger.setStatus(client.StatusSettled)
+	requireRun(t, vfs.NewMem(), june, ledger, payout.Options{}, 1, "")
+}

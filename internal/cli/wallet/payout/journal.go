@@ -91,6 +91,13 @@ func (j *Journal) hasSentRows() bool {
 	return slices.ContainsFunc(j.states, func(state RowState) bool { return state.Status != StatusPending })
 }
 
+// hasSentPayments is hasSentRows without the rows that were withdrawn.
+func (j *Journal) hasSentPayments() bool {
+	return slices.ContainsFunc(j.states, func(state RowState) bool {
+		return state.Status != StatusPending && state.Status != StatusWithdrawn
+	})
+}
+
 // deriveOpenKey returns the key under which the row at index is paid next.
 func (j *Journal) deriveOpenKey(index int) string {
 	return j.states[index].deriveKey(j.batchName, j.states[index].getOpenAttempt())

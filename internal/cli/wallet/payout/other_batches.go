@@ -81,6 +81,9 @@ func (f *duplicateFinder) isWithdrawn(batchName string) bool {
 
 // describeEqualBatch fails if an earlier batch has the rows of the file, and can pay any of them.
 func (f *duplicateFinder) describeEqualBatch() error {
+	if f.journal.hasSentPayments() { // The batch was accepted before, so only payments can conflict with it.
+		return nil
+	}
 	var first *commitment
 	advice := "Run it again under its name to pay what it has left."
 	for other, name := range f.listEarlierBatches() {
@@ -132,7 +135,8 @@ func listNameVariants(fileName string) (variants []string) {
 // batch, so AllowDuplicates does not apply to it.
 func (r *runner) checkNameVariants(ctx context.Context) error {
 	own := r.journal.commitment
-	if r.IsBatchExplicit || r.Withdraw || (own != nil && own.sequence == 0) { // The catalog has only batches that passed this check.
+	// The catalog has only batches that passed this check.
+	if r.IsBatchExplicit || r.Withdraw || (own != nil && own.sequence == 0) || r.journal.hasSentPayments() {
 		return nil
 	}
 	names := listNameVariants(r.journal.batchName)
@@ -152,8 +156,8 @@ func (r *runner) checkNameVariants(ctx context.Context) error {
 		other := result.Receipt
 		if other == nil || (string(other.Reference) == r.fileReference && (own == nil || other.Sequence < own.sequence)) {
 			return fmt.Errorf("%w the rows of %s, and this run paid nothing: the batch %q has its name in another letter case or "+
-				"Unicode form.\nTo continue that batch, pass --batch %[3]q. For a new payout, pass a new --batch name",
-				ErrDuplicates, r.journal.File.Path, name)
+				"Unicode form.\nTo continue that batch, pass --batch %[3]q. If this is another payout, pass --batch %q",
+				ErrDuplicates, r.journal.File.Path, name, r.journal.batchName)
 		}
 	}
 	return nil

@@ -50,7 +50,7 @@ func (r *runner) checkEarlierPayments(ctx context.Context, openIndexes []int, en
 	if legacy != nil {
 		err = legacy.describeConflict()
 	}
-	if err == nil && r.finder != nil && readErr == nil {
+	if err == nil && r.finder != nil {
 		err = r.finder.describeDuplicates(r.Tariff.Currency)
 	}
 	// With AllowDuplicates, the user accepts whatever other batches have paid.
@@ -130,13 +130,14 @@ func (r *runner) completeSearch(ctx context.Context, isResumed bool) error {
 // extendSearch searches the entries up to lastSequence that the run has not read yet.
 func (r *runner) extendSearch(ctx context.Context, lastSequence uint64) error {
 	r.watchdog.reset()
-	if err := r.payer.ReadStoredEntries(ctx, r.searchedCount, lastSequence, func(entry *protocol.Receipt) {
+	readErr := r.payer.ReadStoredEntries(ctx, r.searchedCount, lastSequence, func(entry *protocol.Receipt) {
 		r.watchdog.reset()
 		r.finder.addEntry(entry)
-	}); err != nil {
-		return describeSearchFailure(err)
-	}
+	})
 	r.searchedCount = max(r.searchedCount, lastSequence)
 	r.watchdog.pause()
-	return r.finder.describeDuplicates(r.Tariff.Currency)
+	if err := r.finder.describeDuplicates(r.Tariff.Currency); err != nil || readErr == nil {
+		return err
+	}
+	return describeSearchFailure(readErr)
 }

@@ -40,7 +40,7 @@ func (p palette) listBackgrounds(fill fillElement) (colors []string) {
 	case len(colors) > 0:
 		return colors
 	case pattern.Type == "solid":
-		return []string{p.resolveColor(pattern.Foreground, white)}
+		return []string{p.resolveColor(pattern.Foreground, black)}
 	case pattern.Type == "" || pattern.Type == "none":
 		return []string{white}
 	}

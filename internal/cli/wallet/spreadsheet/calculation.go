@@ -29,6 +29,8 @@ var (
 
 	volatilePattern = regexp.MustCompile(`\b(TODAY|NOW|RAND|RANDBETWEEN)\(`)
 	sumPattern      = regexp.MustCompile(`\b(SUM|SUMIFS?|SUBTOTAL|AGGREGATE)\(`)
+	// cellPattern matches a reference to a cell. The submatches are the character before it and the letters of its column.
+	cellPattern = regexp.MustCompile(`(^|[^\w$])\$?([A-Z]{1,3})\$?\d+`)
 	// rangePattern matches a range on the formula's own sheet. The submatches are the letters of its columns.
 	rangePattern = regexp.MustCompile(`[(,] *\$?([A-Z]{1,3})\$?\d*:\$?([A-Z]{1,3})\$?\d* *[,)]`)
 )
@@ -81,6 +83,18 @@ func sumsColumn(formula string, index int) bool {
 	return slices.ContainsFunc(rangePattern.FindAllStringSubmatch(formula, -1), func(match []string) bool {
 		return match[1] == letters && match[2] == letters
 	})
+}
+
+// mayBeTotal reports whether formula sums a table's column, or combines cells of the column at index.
+func mayBeTotal(formula string, index int) bool {
+	letters, cellCount := formatColumnName(index), 0
+	for _, match := range cellPattern.FindAllStringSubmatch(formula, -1) {
+		if match[1] != "!" && match[1] != ":" && match[2] == letters {
+			cellCount++
+		}
+	}
+	hasTableColumn := strings.Contains(formula, "[") && !strings.Contains(formula, "#This Row")
+	return cellCount > 1 || ((cellCount == 1 || hasTableColumn) && sumPattern.MatchString(formula))
 }
 
 // calculateCell returns the result of a formula. The library cannot be interrupted, so a calculation outlives its timeout.

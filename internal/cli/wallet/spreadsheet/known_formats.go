@@ -118,8 +118,9 @@ func isDisplayedNumber(style *cellStyle, value, text string) bool {
 	switch isPositive := value[0] != '-' && value != "0"; {
 	case !isPositive && (len(style.layouts) > 1 || (style.customCode == "" && style.formatID > 4 && first.shape != "@")):
 		return false
-	case first.shape == "general" || first.shape == "@":
-		return text == value && (isDigits(value) || (len(value) <= maxGeneralCharacters && !strings.Contains(value, "0.000")))
+	case strings.Trim(first.shape, "L") == "general" || first.shape == "@":
+		return text == value && text == first.encloseText(value) &&
+			(isDigits(value) || (len(value) <= maxGeneralCharacters && !strings.Contains(value, "0.000")))
 	case value[0] == '-':
 		return false
 	case integerShapePattern.MatchString(first.shape):

@@ -1,13 +1,19 @@
 package spreadsheet
 
 import (
+	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 )
 
-// prefixSeparators can end the fixed text before a running number.
-const prefixSeparators = "-/. _"
+// maxDigitRuns excludes random identifiers, for which there would be many formats to try.
+const maxDigitRuns = 5
+
+var (
+	digitRunPattern = regexp.MustCompile(`\d+`)
+	textPartPattern = regexp.MustCompile(`\d+|\pL+`)
+	yearPattern     = regexp.MustCompile(`^20\d\d$`)
+)
 
 // maxCachedFormats bounds the styles of a MisreadingDetector, because the library's time for a new one grows with their number.
 const maxCachedFormats = 256
@@ -21,22 +27,30 @@ type MisreadingDetector struct {
 
 // CanBeMisread is a fast test for whether displayed can have misreadings.
 func CanBeMisread(displayed string) bool {
-	digitIndex := strings.IndexFunc(displayed, unicode.IsDigit)
-	return digitIndex >= 0 && strings.ContainsAny(displayed[digitIndex:], prefixSeparators)
+	// The library takes a 0 in fixed text for a placeholder.
+	return strings.Contains(displayed, "0") && len(digitRunPattern.FindAllStringIndex(displayed, -1)) <= maxDigitRuns
 }
 
 // ListMisreadings returns the texts as which a cell that displays displayed can have been read.
 func (d *MisreadingDetector) ListMisreadings(displayed string) (texts []string) {
-	for index := 1; index < len(displayed); index++ {
-		prefix, value := displayed[:index], displayed[index:]
-		if !strings.ContainsAny(prefix[index-1:], prefixSeparators) || !CanBeMisread(prefix) {
+	if !CanBeMisread(displayed) {
+		return nil
+	}
+	addReading := func(start, end int, placeholders string, cell sheetCell) {
+		if prefix, suffix := displayed[:start], displayed[end:]; strings.Contains(prefix+suffix, "0") {
+			texts = append(texts, d.formatValue(strings.ReplaceAll(`"`+prefix+`"`+placeholders+`"`+suffix+`"`, `""`, ""), cell))
+		}
+	}
+	for _, part := range textPartPattern.FindAllStringIndex(displayed, -1) {
+		start, end := part[0], part[1]
+		addReading(start, len(displayed), "@", sheetCell{kind: kindText, value: displayed[start:]})
+		value := displayed[start:end]
+		if !isDigits(value) || (yearPattern.MatchString(value) && keepDigits(displayed[end:]) != "") {
 			continue
 		}
-		texts = append(texts, d.formatValue(`"`+prefix+`"@`, sheetCell{kind: kindText, value: value}))
-		number := sheetCell{kind: kindNumber, value: strings.TrimLeft(value, "0")}
-		for width := 1; width <= len(value) && isDigits(value); width++ {
+		for width := 1; width <= len(value); width++ {
 			if value[0] != '0' || width == len(value) {
-				texts = append(texts, d.formatValue(`"`+prefix+`"`+strings.Repeat("0", width), number))
+				addReading(start, end, strings.Repeat("0", width), sheetCell{kind: kindNumber, value: strings.TrimLeft(value, "0")})
 			}
 		}
 	}

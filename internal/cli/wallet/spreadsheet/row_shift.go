@@ -11,8 +11,10 @@ type rowLength struct{ line, cellCount int }
 // shiftDetector finds the rows of a CSV file that an unquoted delimiter may have shifted. Only a row that is longer than the header
 // or than another row can have one.
 type shiftDetector struct {
-	shortest, longest rowLength
-	ambiguous         rowLength // The longest row that has a second reading with fewer cells.
+	shortest, longest    rowLength
+	ambiguous            rowLength // The longest row that has a second reading with fewer cells.
+	rowCount             int
+	ambiguousAmountCount int // Of the rows whose second reading has another amount.
 }
 
 func (t *Table) recordRowLength(row record) {
@@ -23,14 +25,18 @@ func (t *Table) recordRowLength(row record) {
 	if length.cellCount > d.longest.cellCount {
 		d.longest = length
 	}
-	if length.cellCount > d.ambiguous.cellCount && t.hasShiftedReading(row) {
+	shiftsAmount, shiftsText := t.findShiftedReadings(row)
+	if d.rowCount++; shiftsAmount {
+		d.ambiguousAmountCount++
+	}
+	if length.cellCount > d.ambiguous.cellCount && (shiftsAmount || shiftsText) {
 		d.ambiguous = length
 	}
 }
 
-// hasShiftedReading reports whether joining adjacent cells of row can give a column another valid value. The cell that
+// findShiftedReadings reports whether joining adjacent cells of row can give another amount, or another text. The cell that
 // Column.IsValue recognizes shows that no cell before it is shifted.
-func (t *Table) hasShiftedReading(row record) bool {
+func (t *Table) findShiftedReadings(row record) (shiftsAmount, shiftsText bool) {
 	anchorIndex, amountIndex := -1, -1
 	for index, column := range t.columns {
 		if column.IsValue != nil {
@@ -46,12 +52,10 @@ func (t *Table) hasShiftedReading(row record) bool {
 			continue
 		}
 		laterCells := row.cells[fieldIndex+1:]
-		if (column.IsAmount && fieldIndex > anchorIndex+1 && slices.ContainsFunc(laterCells, isNumber)) ||
-			(fieldIndex > amountIndex && slices.ContainsFunc(laterCells, isFilled)) {
-			return true
-		}
+		shiftsAmount = shiftsAmount || (column.IsAmount && fieldIndex > anchorIndex+1 && slices.ContainsFunc(laterCells, isNumber))
+		shiftsText = shiftsText || (fieldIndex > amountIndex && slices.ContainsFunc(laterCells, isFilled))
 	}
-	return false
+	return shiftsAmount, shiftsText
 }
 
 // checkShifts is called after the last row.
@@ -60,7 +64,8 @@ func (t *Table) checkShifts() error {
 	long, short := d.ambiguous, d.shortest
 	if d.longest.cellCount > max(header.cellCount, short.cellCount) {
 		long = d.longest
-	} else if header.cellCount < short.cellCount {
+	} else if header.cellCount < short.cellCount && (d.rowCount == 1 || d.ambiguousAmountCount == d.rowCount) {
+		// Otherwise the rows show that each ends with a delimiter.
 		short = header
 	}
 	if long.cellCount <= short.cellCount {

@@ -41,6 +41,7 @@ type sheetCell struct {
 	// isVolatile marks a formula that is calculated whenever the workbook opens, such as one with TODAY.
 	isVolatile  bool
 	isColumnSum bool
+	mayBeTotal  bool
 	runFonts    *[]fontElement // Of the parts of its text that have their own font. It is a pointer, because few cells have any.
 }
 

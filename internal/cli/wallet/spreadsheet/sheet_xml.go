@@ -154,6 +154,7 @@ func (s *sheet) decodeCell(decoder *xml.Decoder, element xml.StartElement, lastI
 			formulaElement = child
 			formula, err = readText(decoder)
 			s.hasFormulas, cell.isFormula, cell.isColumnSum = true, true, sumsColumn(formula, cell.index)
+			cell.mayBeTotal = mayBeTotal(formula, cell.index)
 			cell.isVolatile = s.book.checksDisplay && volatilePattern.MatchString(formula)
 		case name == "v" && !hasValue:
 			hasValue = true

@@ -15,16 +15,27 @@ var totalWords = strings.Fields(`total totals totale totaal totalt totaux subtot
 	somma zwischensumme teilsumme endsumme gesamt gesamtsumme gesamtbetrag insgesamt ergebnis teilergebnis gesamtergebnis result
 	übertrag razem celkem yhteensä итог итого всего 合計 小計 合计 小计`)
 
-func hasTotalWord(cell string) bool {
+// formulaLabel stands for a formula that can be that of a total.
+const formulaLabel = "its formula"
+
+func isTotalWord(word string) bool {
+	word = strings.ToLower(word)
+	return slices.Contains(totalWords, word) || strings.HasSuffix(word, "total")
+}
+
+// findTotalLabel returns the words of cell if they can label a total, and otherwise "".
+func findTotalLabel(cell string) string {
 	if strings.HasPrefix(cell, "nal1") {
-		return false
+		return ""
 	}
-	for word := range strings.FieldsFuncSeq(cell, func(character rune) bool { return !unicode.IsLetter(character) }) {
-		if slices.Contains(totalWords, strings.ToLower(word)) {
-			return true
-		}
+	words := strings.FieldsFunc(cell, func(character rune) bool { return !unicode.IsLetter(character) })
+	// Within other text, Suma and Soma are given names.
+	if strings.EqualFold(cell, "suma") || strings.EqualFold(cell, "soma") ||
+		(len(words) > 0 && (isTotalWord(words[0]) || isTotalWord(words[len(words)-1]))) ||
+		slices.ContainsFunc(words, func(word string) bool { return strings.EqualFold(word, "total") }) {
+		return strings.Join(words, " ")
 	}
-	return strings.EqualFold(cell, "suma") || strings.EqualFold(cell, "soma") // Within other text, both are given names.
+	return ""
 }
 
 // TotalDetector finds a total among rows that all have an address and an amount. The zero value has no rows.
@@ -44,17 +55,19 @@ func (d *TotalDetector) AddRow(row Row, address protocol.Address, amount uint64)
 	if !row.table.checksDisplay {
 		return nil
 	}
-	for index, column := range row.table.columns {
-		if column.IsAmount && row.record.getStoredCell(row.table.fieldIndexes[index]).isColumnSum {
-			return errors.New("the amount is a formula that adds up other amounts, so the row is a total; remove its address")
-		}
-	}
 	if d.labels == nil {
 		d.labels = map[int]string{}
 	}
+	for index, column := range row.table.columns {
+		if cell := row.record.getStoredCell(row.table.fieldIndexes[index]); column.IsAmount && cell.isColumnSum {
+			return errors.New("the amount is a formula that adds up other amounts, so the row is a total; remove its address")
+		} else if column.IsAmount && cell.mayBeTotal {
+			d.labels[len(d.rows)] = formulaLabel
+		}
+	}
 	for _, cell := range row.record.cells {
-		if cell != "" && hasTotalWord(cell) {
-			d.labels[len(d.rows)] = trimCell(d.labels[len(d.rows)] + " " + cell)
+		if label := findTotalLabel(cell); label != "" {
+			d.labels[len(d.rows)] = trimCell(d.labels[len(d.rows)] + " " + label)
 		}
 	}
 	d.rows = append(d.rows, amountRow{row.Line, address, amount})
@@ -86,8 +99,13 @@ func (d *TotalDetector) CheckRows() error {
 		if label == "" {
 			continue
 		}
-		if (label != d.labels[index-1] && hasAdjacentSum(sumsAbove[:index+1], index, row.amount)) ||
-			(label != d.labels[index+1] && hasAdjacentSum(sumsAbove[index+1:], 0, row.amount)) ||
+		// Equal amounts are common, so the total of a single row also has that row's address, or a label of one word.
+		canBeTotalOf := func(otherIndex int) bool {
+			return otherIndex >= 0 && otherIndex < len(d.rows) && label != d.labels[otherIndex] &&
+				(d.rows[otherIndex].amount != row.amount || d.rows[otherIndex].address == row.address || !strings.Contains(label, " "))
+		}
+		if (canBeTotalOf(index-1) && hasAdjacentSum(sumsAbove[:index+1], index, row.amount)) ||
+			(canBeTotalOf(index+1) && hasAdjacentSum(sumsAbove[index+1:], 0, row.amount)) ||
 			(payee.hasOtherLabels && payee.sum-row.amount == row.amount) {
 			return fmt.Errorf("line %d: the row is labelled as a total by %.40q, and equals the sum of other rows; "+
 				"remove its address or its label", row.line, label)
