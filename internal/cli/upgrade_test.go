@@ -68,8 +68,9 @@ func TestVersion1WalletWakesAndPays(t *testing.T) {
 		t.Skip("it needs the program of version 1: run `make check-upgrade`")
 	}
 	user := upgradeSampleNetwork(t)
+	networkPath := user.startVersion1Proxies() // The sample's first epoch has ended, so the wallet must follow an epoch change.
 	runOldWallet := func(arguments ...string) string {
-		arguments = append([]string{"wallet", "--wallet", "phone/wallet.key"}, arguments...)
+		arguments = append([]string{"wallet", "--wallet", "phone/wallet.key", "--network", networkPath}, arguments...)
 		command := exec.CommandContext(t.Context(), *version1Program, arguments...)
 		command.Dir, command.Env = user.directory, append(os.Environ(), user.environment...)
 		output, err := command.CombinedOutput()

@@ -106,16 +106,21 @@ func checkUpgradeUnderLoad(t *testing.T, oldProgram string, isFinishedByNewProgr
 	payout := old.startCommand(nil, payArguments...)
 	old.waitUntil("the payout has begun", func() bool { return old.readBalance("remote.key") != "0" })
 
-	// The leaders run on for a moment, so that they can form a notarization from the last votes of the others.
-	leaders, others := []string{"validator-0-0", "validator-0-1"}, []string{"validator-0-2", "validator-0-3"}
+	// The leader and the others run in turns: it proposes, they vote, and it forms a notarization that they never see.
+	// Each attempt takes another validator for the leader.
+	validators := []string{"validator-0-0", "validator-0-1", "validator-0-2", "validator-0-3"}
 	old.waitUntil("a block is notarized and not final", func() bool {
-		old.signalNodes(network, syscall.SIGSTOP, others...)
-		time.Sleep(50 * time.Millisecond)
-		old.signalNodes(network, syscall.SIGSTOP, leaders...)
+		old.signalNodes(network, syscall.SIGSTOP, validators...)
+		for _, running := range [][]string{validators[:1], validators[1:], validators[:1]} {
+			old.signalNodes(network, syscall.SIGCONT, running...)
+			time.Sleep(50 * time.Millisecond)
+			old.signalNodes(network, syscall.SIGSTOP, running...)
+		}
 		if old.hasUnfinalizedNotarization() {
 			return true
 		}
-		old.signalNodes(network, syscall.SIGCONT, append(leaders, others...)...)
+		old.signalNodes(network, syscall.SIGCONT, validators...)
+		validators = append(validators[1:], validators[0])
 		return false
 	})
 	paidBefore, err := strconv.Atoi(old.readBalance("remote.key"))
