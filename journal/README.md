@@ -3,6 +3,8 @@
 Each entry records one design decision: the problem, the options that were tried with their numbers, and what failed. An entry describes the code of its time, and a later one may
 replace it. The [documentation](../README.md#documentation) describes the present.
 
+[bugs/](bugs) has one file for each bug: how it showed, its cause, its fix and its test.
+
 ## Agreement
 
 - [Four choices that came before the first measurement](foundations.md)

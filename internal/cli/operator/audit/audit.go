@@ -150,12 +150,14 @@ func sumSupply(auditors []*shardAuditor, channels []*channel) (*Report, error) {
 			}
 		}
 	}
+	var failures []error
 	for _, audited := range channels {
-		if err := audited.compareEnds(); err != nil {
-			return nil, err
-		}
+		failures = append(failures, audited.compareEnds(), audited.checkBranch())
 		report.InFlight += audited.sent.laterAmount
 		report.CreditedLater += audited.received.laterAmount
+	}
+	if err := errors.Join(failures...); err != nil {
+		return nil, err
 	}
 	report.Supply = int64(report.GenesisSupply + report.Issued - report.Redeemed)
 	if total := int64(report.Held+report.InFlight-report.CreditedLater) + report.NetExported; total != report.Supply {

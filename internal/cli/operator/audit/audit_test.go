@@ -204,7 +204,8 @@ func TestBranchThatLacksAHeaderWhichAnotherShardAcceptedIsRejected(t *testing.T)
 			require.NoError(t, err)
 			_, err = auditNodes(t, storeChain(t, branch, test.branchHeight, 0), storeChain(t, other, 2, 0))
 			require.ErrorIs(t, err, audit.ErrViolation)
-			require.ErrorContains(t, err, "another branch of shard 0")
+			expected := map[bool]string{true: "credits or an epoch change", false: "only acknowledgements"}[test.isDebited]
+			require.ErrorContains(t, err, expected+" from another branch of shard 0")
 		})
 	}
 }

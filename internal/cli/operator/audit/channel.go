@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -76,30 +77,47 @@ func (c *channel) compareEnds() error {
 			ErrViolation, c.sent.commonSize, c.destination, c.source, c.received.commonAmount, c.sent.commonAmount,
 		)
 	}
-	if errors.Is(c.branch.err, chain.ErrConflict) {
-		return fmt.Errorf("%w: shard %d has accepted credits or acknowledgements from another branch of shard %d than the audited one: %w",
-			ErrViolation, c.destination, c.source, c.branch.err)
+	return nil
+}
+
+// checkBranch names what the destination has accepted from another branch. Only acknowledgements leave a way to continue the audited one.
+func (c *channel) checkBranch() error {
+	accepted, err := "credits or an epoch change", c.branch.creditErr
+	if err == nil {
+		accepted, err = "only acknowledgements", c.branch.acknowledgementErr
 	}
-	return c.branch.err
+	if errors.Is(err, chain.ErrConflict) {
+		return fmt.Errorf("%w: shard %d has accepted %s from another branch of shard %d than the audited one: %w",
+			ErrViolation, c.destination, accepted, c.source, err)
+	}
+	return err
 }
 
 // sourceBranch checks that the headers which a destination has accepted belong to the audited chain of their source.
 type sourceBranch struct {
-	chain *chain.Chain
-	err   error // Of the first header that failed.
+	chain                         *chain.Chain
+	creditErr, acknowledgementErr error // Of the first slice of each kind that failed.
 }
 
-// checkHeader does nothing on a nil branch.
-func (b *sourceBranch) checkHeader(header *protocol.Header) {
-	if b == nil || b.err != nil {
-		return
+// checkSlice does nothing on a nil branch.
+func (b *sourceBranch) checkSlice(slice *protocol.Slice) {
+	switch {
+	case b == nil:
+	case len(slice.Entries) > 0 || slice.NextDocument != nil:
+		b.creditErr = cmp.Or(b.creditErr, b.checkHeader(&slice.Source.Header))
+	default:
+		b.acknowledgementErr = cmp.Or(b.acknowledgementErr, b.checkHeader(&slice.Source.Header))
 	}
+}
+
+func (b *sourceBranch) checkHeader(header *protocol.Header) error {
 	if tip := &b.chain.GetCommitted().Header; header.Height <= tip.Height {
 		// The report lists the header hashes that have not been backfilled.
 		if err := b.chain.CheckHeaderHash(header); !errors.Is(err, chain.ErrUnavailable) {
-			b.err = err
+			return err
 		}
 	} else if header.Time <= tip.Time { // Block times rise within one branch.
-		b.err = fmt.Errorf("%w: height %d is no newer than the audited tip at height %d", chain.ErrConflict, header.Height, tip.Height)
+		return fmt.Errorf("%w: height %d is no newer than the audited tip at height %d", chain.ErrConflict, header.Height, tip.Height)
 	}
+	return nil
 }

@@ -174,8 +174,8 @@ func (a *shardAuditor) verifyBlocks(
 				return err
 			}
 			for index := range block.Body.Slices {
-				if header := &block.Body.Slices[index].Source.Header; int(header.Shard) < len(a.sources) {
-					a.sources[header.Shard].checkHeader(header)
+				if slice := &block.Body.Slices[index]; int(slice.Source.Header.Shard) < len(a.sources) {
+					a.sources[slice.Source.Header.Shard].checkSlice(slice)
 				}
 			}
 			transactions = append(transactions, block.Body.Transactions...)
