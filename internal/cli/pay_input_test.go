@@ -15,7 +15,7 @@ func TestPayFlagsSelectOneReading(t *testing.T) {
 	arguments := []string{"pay", "may.csv", "--decimals", "2"}
 	for _, flag := range [][]string{{"--recipient-column", "B"}, {"--amount-column", "net pay"}, {"--reference-column", "none"}} {
 		user.requireFailure("as "+flag[0], arguments...)
-		user.requireFailure("expected a heading", append(arguments, flag[0], "")...)
+		user.requireFailure("the value is empty", append(arguments, flag[0], "")...)
 		arguments = append(arguments, flag...)
 	}
 	user.requireFailure("--expected-total is 3000", append(arguments, "--expected-total", "30")...)

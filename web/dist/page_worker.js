@@ -1,5 +1,5 @@
 "use strict";
-var define_ASSET_PATHS_default = ["dist/nalora-7ed173de8f57fd54.wasm.xz", "dist/page-HVAXDJ6J.js", "dist/page-QAIG3KJT.css"];
+var define_ASSET_PATHS_default = ["dist/nalora-eaff6ea78ab34aa5.wasm.xz", "dist/page-DG7TTUVW.js", "dist/page-QAIG3KJT.css"];
 const documentTimeoutMs = 4e3;
 const cachePrefix = "nalora-wallet ";
 const cacheName = cachePrefix + define_ASSET_PATHS_default.join(" ");
