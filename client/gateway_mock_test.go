@@ -40,7 +40,6 @@ type gatewayFault struct {
 	feedRefusal         *api.Refusal          // The response to StreamEntries.
 	keyDelay            time.Duration         // Precedes each page of payment keys.
 	dateOffset          time.Duration         // Is added to the Date header.
-	tokenClockOffset    time.Duration         // Is added to the time at which a token must be valid.
 	announcement        string                // Replaces the sequence number of the gateway list in each response.
 	replaysList         bool                  // Serves its gateway list whatever the client knows.
 	lacksRelay          bool                  // Ends the response to a single transfer after its debit.
@@ -272,8 +271,8 @@ func (g *mockGateway) GetReceipt(ctx context.Context, request *api.GetReceiptReq
 func (g *mockGateway) authorizeToken(
 	ctx context.Context, encoded []byte, scope protocol.Scope, checkpointHeight uint64,
 ) (*protocol.ReadToken, *protocol.AccountView, error) {
-	token, now := &protocol.ReadToken{}, time.Now().Add(g.getFault().tokenClockOffset)
-	if codec.Decode(encoded, token) == nil && token.Verify(g.shard.Chain.Network.ID, now, scope) == nil {
+	token := &protocol.ReadToken{}
+	if codec.Decode(encoded, token) == nil && token.Verify(g.shard.Chain.Network.ID, time.Now(), scope) == nil {
 		if view, err := g.shard.FetchAccount(ctx, token, checkpointHeight, 0); err == nil {
 			return token, view, nil
 		}

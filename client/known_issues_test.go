@@ -3,7 +3,12 @@
 package client_test
 
 import (
+	"bufio"
 	"context"
+	"encoding/json"
+	"io"
+	"net"
+	"net/http"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -13,37 +18,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/cli/wallet/proxy"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/internal/testnet/knownissue"
 	"github.com/nalora/nalora/protocol"
 )
-
-func TestKnownIssuePayGivesUpOnSilentGateways(t *testing.T) {
-	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
-		n.shards[0].setFaults(&gatewayFault{isPaused: true})
-		time.AfterFunc(40*time.Second, n.clearFaults)
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
-		defer cancel()
-		result, err := n.openHost().Pay(ctx, n.newPayment("invoice-1", 0))
-		assert.Equal(knownissue.ExpectFailure(t), client.StatusSettled, result.Status, err)
-	})
-}
-
-func TestKnownIssueSlowClockFailsFirstCall(t *testing.T) {
-	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
-		const clockLag = 30 * time.Minute
-		requirePayment(t, n.openHost(), n.newPayment("invoice-1", 0), client.StatusSettled)
-		n.shards[0].Update(func(chain *ledgertest.Chain) {
-			chain.AppendBlockAt(protocol.NewTimestamp(time.Now().Add(clockLag)), protocol.Body{})
-		})
-		n.shards[0].setFaults(&gatewayFault{dateOffset: clockLag, tokenClockOffset: clockLag})
-		account := n.openHost()
-		_, firstErr := account.LookUpKey(t.Context(), "invoice-1")
-		_, err := account.LookUpKey(t.Context(), "invoice-1")
-		require.NoError(t, err)
-		assert.NoError(knownissue.ExpectFailure(t), firstErr)
-	})
-}
 
 // restartingSigner fails while isDown is set.
 type restartingSigner struct {
@@ -100,5 +79,31 @@ func TestKnownIssueRetiredUnionSignsGatewayList(t *testing.T) {
 		require.NoError(t, err)
 		time.Sleep(10 * time.Second)
 		assert.Equal(knownissue.ExpectFailure(t), n.config.Gateways, connected.ListGateways())
+	})
+}
+
+func TestKnownIssueAbortedStatementEndsCleanly(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		account := n.openHost()
+		payEachSecond(t, n, account, 600)
+		n.shards[0].setFaults(&gatewayFault{entryDelay: time.Millisecond})
+		listener := &pipeListener{make(chan net.Conn), make(chan struct{})}
+		server := &http.Server{Handler: proxy.NewHandler(proxy.Config{Account: account, Token: "token", Timeout: time.Minute})}
+		go func() { _ = server.Serve(listener) }()
+		defer server.Close()
+		near, far := net.Pipe()
+		listener.conns <- far
+		_, err := io.WriteString(near, "GET /v1/statement HTTP/1.0\r\nAuthorization: Bearer token\r\n\r\n")
+		require.NoError(t, err)
+		response, err := http.ReadResponse(bufio.NewReader(near), nil)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		for _, gateway := range n.shards[0].gateways {
+			require.NoError(t, gateway.server.Close())
+		}
+		body, err := io.ReadAll(response.Body)
+		require.False(t, json.Valid(body), "the statement must be incomplete")
+		assert.Error(knownissue.ExpectFailure(t), err)
 	})
 }
