@@ -36,6 +36,7 @@ func OpenArchive(ctx context.Context, settings *config.Node, network *protocol.G
 		return nil, nil
 	}
 	archiveConfig := coldstore.Config{Network: network.ComputeNetworkID(), Shard: settings.Shard}
+	archiveConfig.LocalStore = objectstore.Directory(settings.DataDirectory)
 	if path := settings.Archive.Identity; path != "" {
 		if archiveConfig.Identity, err = loadArchiveIdentity(path); err != nil {
 			return nil, fmt.Errorf(`key "archive.identity": %w`, err)

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestTwoOfThreeCopiesSufficeForTheProbe`.
+
+**Later.** Without a release, nothing repeated a failed probe, so `archive_failing` outlasted the fault. It is now repeated every 10 s: `TestFailedProbeIsRepeatedWithoutARelease`.

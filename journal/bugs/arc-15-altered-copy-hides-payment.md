@@ -11,10 +11,16 @@ If no copy has a nonce or an entry that the account's state proves, the refusal 
 
 **Not chosen.** Repeating only the misses that the state contradicts would leave out old payment keys and all IDs, which the state does not hold.
 
-**Cost.** A miss reads every copy.
+**Second fix.** That made one slow copy delay every lookup of an unknown ID, as an independent test of the fix showed, and an altered copy could still hide a payment while the other was failing.
+A gateway now keeps digests of the buckets that it has verified against the chain, and of the summaries that follow from them, so one copy proves a miss. A miss without a digest needs two copies.
+With only one, the lookup gets `HISTORY_INCOMPLETE`, and the gateway verifies those segments in the background. A transaction with a stale point is still refused for that, because the payer's verified key index decides.
 
-**Left.** A copy that fails is skipped, so that an outage of one store blocks no payment. An altered copy can thus hide a key or an ID while every other copy is failing. The payer's verified key index still prevents a second payment.
+**Rejected.** A timeout for the second copy lets the altered one win. Verifying all history at each start, or on each new gateway, downloads terabytes.
 
-**Test.** `TestCopyThatOmitsEntriesHidesNoneAndIsRepaired`.
+**Cost.** 1.5 KiB of disk for each segment, and each gateway builds each summary once. After a restart, the first miss waits for a slow copy.
+
+**Left.** A page that ends at a gap still skips a failing copy. The account's state turns that into `HISTORY_INCOMPLETE`, but after a retention the refusal then says that the entries have expired.
+
+**Tests.** `TestCopyThatOmitsEntriesHidesNoneAndIsRepaired`, `TestSlowCopyDoesNotDelayTheLookupOfAnUnknownID`, `TestAlteredCopyHidesNothingWhileTheOtherFails` and `TestNewGatewayProvesAMissFromTheOnlyWorkingCopy`.
 
 The case that first showed it was repeated with one change, for the longer names of objects in format version 4.

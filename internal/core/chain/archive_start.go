@@ -10,6 +10,8 @@ const (
 	archiveStartPrefix = "archive-start-"
 	// ArchivedBlocks is the kind of the archive's objects that hold blocks.
 	ArchivedBlocks = "blocks"
+	// ArchivedReceipts is the kind of those that hold receipts.
+	ArchivedReceipts = "receipts"
 )
 
 // ReadArchiveStart returns the height that SaveArchiveStart has stored for kind, or zero. It is safe off the loop.

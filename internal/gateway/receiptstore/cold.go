@@ -67,14 +67,14 @@ func (s *Store) NewColdReader(ctx context.Context, height uint64, pause func()) 
 	reader := s.NewReader(height)
 	reader.cold = s.config.NewColdReader(ctx, height)
 	reader.cold.SetPause(pause)
-	reader.coldEnd = reader.cold.GetEndHeight()
+	reader.coldHeights = reader.cold.GetCoveredHeights()
 	return reader
 }
 
 // NewReaderAfter returns a Reader for a lookup that has found nothing in the blocks up to searchedHeight.
 func (s *Store) NewReaderAfter(searchedHeight, height uint64) *Reader {
 	reader := s.NewReader(height)
-	reader.coldEnd = searchedHeight + 1
+	reader.coldHeights.End = searchedHeight + 1
 	return reader
 }
 
@@ -125,13 +125,30 @@ func (r *Reader) findCold(missErr error, search func() (*coldstore.Entry, error)
 	if r.cold == nil {
 		return Match{}, missErr
 	}
+	r.cold.SetSearchedHeight(max(r.coverage.findFirstHeight(r.height), r.store.coverage.Load().findFirstHeight(r.height)))
 	entry, err := search()
-	if err != nil {
+	if boundHeight := r.cold.GetBoundHeight(); boundHeight != 0 && !errors.Is(missErr, ErrNotFound) {
+		missErr = r.explainMiss(boundHeight)
+	}
+	switch {
+	case errors.Is(err, coldstore.ErrUnconfirmed) && errors.Is(missErr, ErrNotFound):
+		return Match{}, ErrUnconfirmed
+	case err != nil:
 		return Match{}, r.checkColdRead(err)
-	} else if entry == nil {
+	case entry == nil:
 		return Match{}, missErr
 	}
 	return newColdMatch(entry), nil
+}
+
+// findFirstHeight returns the lowest height from which every block up to lastHeight is stored.
+func (c *coverage) findFirstHeight(lastHeight uint64) uint64 {
+	for _, stored := range c.heights {
+		if stored.Begin <= lastHeight && lastHeight < stored.End {
+			return stored.Begin
+		}
+	}
+	return lastHeight + 1
 }
 
 // fillColdEntries replaces the empty matches and the anchors, of which matches has at least one, with archived entries.
@@ -192,11 +209,15 @@ func (r *Reader) loadColdTree(matches []Match) (size uint64, readNode protocol.N
 	return size, readNode, r.checkColdRead(err)
 }
 
+func newExpiredBlockError(height uint64) error {
+	return fmt.Errorf("%w: the block at height %d has expired", ErrExpired, height)
+}
+
 // ProveHeader is chain.Chain.ProveHeader, but can take a deleted header from the cold store.
 func (r *Reader) ProveHeader(source *chain.Chain, height uint64, under *protocol.CertifiedHeader) (protocol.HeaderProof, error) {
 	proof, err := source.ProveHeader(height, under)
 	if err != nil && !r.store.HasColdStore() && height < source.GetFirstHeight() { // The chain applies the retention before the store.
-		return proof, fmt.Errorf("%w: the block at height %d has expired", ErrExpired, height)
+		return proof, newExpiredBlockError(height)
 	}
 	if r.cold == nil || !errors.Is(err, chain.ErrUnavailable) {
 		return proof, err
@@ -204,6 +225,8 @@ func (r *Reader) ProveHeader(source *chain.Chain, height uint64, under *protocol
 	if proof.Proof, err = source.ProveHistory(height, under.Header.Height); err != nil {
 		return proof, err
 	}
-	proof.Ancestor, err = r.cold.ReadHeader(height)
+	if proof.Ancestor, err = r.cold.ReadHeader(height); err != nil && height < r.coldHeights.Begin {
+		return proof, newExpiredBlockError(height)
+	}
 	return proof, r.checkColdRead(err)
 }

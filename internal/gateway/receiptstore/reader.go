@@ -21,7 +21,9 @@ var (
 	// ErrIncomplete means that the receipt may be in a block that the store lacks.
 	ErrIncomplete = errors.New("this gateway has not indexed the receipts of all blocks")
 	// ErrExpired is an ErrIncomplete that will not end, because the store lacks only blocks beyond its retention.
-	ErrExpired      = fmt.Errorf("%w, because of its retention", ErrIncomplete)
+	ErrExpired = fmt.Errorf("%w, because of its retention", ErrIncomplete)
+	// ErrUnconfirmed is an ErrIncomplete whose only cause is that no second copy of the archive has confirmed a miss.
+	ErrUnconfirmed  = fmt.Errorf("%w, and cannot confirm their absence from the archive now", ErrIncomplete)
 	errDeleted      = fmt.Errorf("%w: some were deleted during the request", ErrIncomplete)
 	errPageTooLarge = errors.New("the entries exceed the memory of a reader")
 )
@@ -51,13 +53,13 @@ func (m *Match) IsAnchor() bool { return m.Height == anchorHeight }
 // Reader serves the lookups of one request as of one height. It keeps every chunk and void receipt that it reads, and
 // is not safe for concurrent use.
 type Reader struct {
-	store    *Store
-	height   uint64
-	coverage *coverage // At the reader's creation.
-	chunks   map[store.Position]*chunkRecord
-	floors   [2]store.Position // The result of getFloors at the reader's creation.
-	cold     *coldstore.Reader // Nil unless NewColdReader has created the reader.
-	coldEnd  uint64            // cold has the heights below it.
+	store       *Store
+	height      uint64
+	coverage    *coverage // At the reader's creation.
+	chunks      map[store.Position]*chunkRecord
+	floors      [2]store.Position // The result of getFloors at the reader's creation.
+	cold        *coldstore.Reader // Nil unless NewColdReader has created the reader.
+	coldHeights store.Range       // The heights that cold, or an earlier lookup, searches.
 
 	voidReceipts map[uint64]*protocol.Receipt // By location.
 	loadedBytes  int                          // Of chunks and voidReceipts.
@@ -94,17 +96,21 @@ func (s *Store) NewReader(height uint64) *Reader {
 func (r *Reader) explainMiss(minHeight uint64) error {
 	current := r.store.coverage.Load()
 	findMissing := func(first uint64) uint64 {
-		first = max(first, r.coldEnd)
-		return min(r.coverage.heights.FindMissing(first), current.heights.FindMissing(first))
+		findLocal := func(first uint64) uint64 {
+			return min(r.coverage.heights.FindMissing(first), current.heights.FindMissing(first))
+		}
+		if first = findLocal(first); r.coldHeights.Begin <= first && first < r.coldHeights.End {
+			return findLocal(r.coldHeights.End)
+		}
+		return first
 	}
 	missingHeight, firstKept := findMissing(minHeight), current.firstHeight
 	if missingHeight > r.height {
 		return ErrNotFound
 	}
-	if r.store.config.NewColdReader != nil { // Nothing expires.
-		return fmt.Errorf("%w: the first missing height is %d", ErrIncomplete, missingHeight)
-	}
-	if getFirstHeight := r.store.config.GetFirstHeight; getFirstHeight != nil {
+	if r.store.HasColdStore() { // Only what a retention had deleted before has expired.
+		firstKept = r.coldHeights.Begin
+	} else if getFirstHeight := r.store.config.GetFirstHeight; getFirstHeight != nil {
 		firstKept = max(firstKept, getFirstHeight())
 	}
 	if missingHeight = findMissing(max(minHeight, firstKept)); missingHeight > r.height {

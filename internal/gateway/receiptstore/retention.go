@@ -38,8 +38,11 @@ func (s *Store) findRetentionBoundary() (firstHeight uint64, floor store.Positio
 }
 
 // keepAnchors copies the anchors out of the log below floor, and returns the position up to which it has done so. The blocks from
-// firstHeight on have not expired.
+// firstHeight on have not expired, and neither have those that move to a cold store.
 func (s *Store) keepAnchors(floor store.Position, firstHeight uint64) (store.Position, error) {
+	if s.config.GetArchiveStart != nil {
+		firstHeight = min(firstHeight, cmp.Or(s.config.GetArchiveStart(), firstHeight))
+	}
 	begin, newest := s.getFloor(), map[protocol.Address]Match{}
 	scanner := blockScanner{visitBlock: func(block *storedBlock) error {
 		if block.position >= begin+maxExpiredBytes {
@@ -84,8 +87,9 @@ func (s *Store) isSuperseded(anchor *protocol.Receipt) (isSuperseded bool) {
 	}
 	// After a read error, which schedules a repair, the anchor stays.
 	_ = reader.scanMatches(computeListKey(&anchor.Account, listEntries), anchor.Sequence+1, math.MaxUint64, 1, func(later Match) bool {
-		isSuperseded = later.Receipt.Account == anchor.Account
-		return !isSuperseded
+		isFound := later.Receipt.Account == anchor.Account
+		isSuperseded = isFound && (later.IsAnchor() || !s.HasColdStore()) // The entries in between can be archived.
+		return !isFound
 	})
 	return isSuperseded
 }

@@ -55,7 +55,10 @@ type Config struct {
 	// FindUnarchivedHeight, if set, returns the lowest height whose receipts the cold store lacks. Anchors and payment keys are deleted
 	// only while that is not below GetFirstHeight.
 	FindUnarchivedHeight func() uint64
-	Logger               *slog.Logger // Optional.
+	// GetArchiveStart, if set, returns the height below which a retention had deleted the blocks before there was a cold store, or 0 if
+	// that is not known yet.
+	GetArchiveStart func() uint64
+	Logger          *slog.Logger // Optional.
 }
 
 // LimitFlushEntries returns the Config.FlushEntries at which a flush writes about twice maxFileBytes at most.

@@ -291,7 +291,7 @@ func selectRefusalCause(cause, lookupErr error) error {
 	switch isUsed, isAbsent := provesUse(cause), errors.Is(lookupErr, receiptstore.ErrNotFound); {
 	case isUsed && isAbsent:
 		return errUseUncertified
-	case isAbsent:
+	case isAbsent, !isUsed && errors.Is(lookupErr, receiptstore.ErrUnconfirmed): // The payer's verified key index decides.
 		return cause
 	case !isUsed && !errors.Is(cause, ledger.ErrStalePoint) && errors.Is(lookupErr, receiptstore.ErrIncomplete):
 		return cause // The state has checked every key after the transaction's point.

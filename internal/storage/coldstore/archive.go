@@ -53,6 +53,8 @@ type Config struct {
 	Shard    protocol.ShardID
 	Copies   []objectstore.Store // 1 to maxCopies.
 	Identity *age.HybridIdentity // Encrypts the objects, unless it is nil. It is post-quantum, because they are kept for decades.
+	// LocalStore, if set, is trusted storage of this node, in which a gateway keeps the digests of the indexes that it has verified.
+	LocalStore objectstore.Store
 	// GroupSegments lets a test lower the number of segments per summary.
 	GroupSegments int
 }
@@ -75,6 +77,7 @@ type Archive struct {
 	// verifiedReadSlot has one element while a read of receipts holds all blocks of its segment.
 	verifiedReadSlot chan struct{}
 	searches         searchState
+	digests          digestState
 
 	releasedHeight atomic.Uint64
 	isReplayNeeded atomic.Bool
@@ -104,11 +107,11 @@ func New(ctx context.Context, config Config) *Archive {
 	}
 	a := &Archive{ctx: ctx, config: config, prefix: fmt.Sprintf("%s/shard-%d/%s/", config.Network, config.Shard, format)}
 	a.suspensions.ends, a.memoryBudget = map[int]time.Time{}, newMemoryBudget()
-	a.blocks, a.receipts = newCatalog(a.prefix+chain.ArchivedBlocks+"/"), newCatalog(a.prefix+"receipts/")
+	a.blocks, a.receipts = newCatalog(a.prefix+chain.ArchivedBlocks+"/"), newCatalog(a.prefix+chain.ArchivedReceipts+"/")
 	a.objects, _ = lru.New[objectID, *object](cachedObjectCount) // Fails only for a size below 1.
 	a.entryPacks, _ = lru.New[entryPackID, []lazyEntry](cachedEntryPackCount)
 	a.transferPacks, _ = lru.New[packID, []transfer](cachedTransferPackCount)
-	a.verifiedReadSlot, a.searches = make(chan struct{}, 1), newSearchState()
+	a.verifiedReadSlot, a.searches, a.digests = make(chan struct{}, 1), newSearchState(), newDigestState()
 	return a
 }
 
@@ -194,6 +197,7 @@ func (a *Archive) readObject(ctx context.Context, id objectID, read func(*object
 	}
 	opened, err := a.openObject(remote, size)
 	if err == nil {
+		opened.copyIndex = id.copyIndex
 		err = opened.runRead(read)
 	}
 	if err == nil {

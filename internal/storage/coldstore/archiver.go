@@ -115,11 +115,21 @@ func (a *Archiver) buildReceipts(heights segment) ([][]byte, error) {
 }
 
 func (a *Archiver) verifyReceipts(heights segment, source *object) error {
+	_, err := a.digestReceipts(heights, source)
+	return err
+}
+
+// digestReceipts verifies an object of receipts, and keeps the digests of its index.
+func (a *Archiver) digestReceipts(heights segment, source *object) (*bucketDigests, error) {
 	blocks, err := a.archive.readBlocks(a.archive.ctx, a.config.Chain, heights)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return verifyReceipts(blocks, heights, source)
+	digests, err := verifyReceipts(blocks, heights, source)
+	if err == nil {
+		a.archive.digests.segments.Add(heights, digests)
+	}
+	return digests, err
 }
 
 // Run works until ctx ends.
@@ -142,6 +152,7 @@ func (a *Archiver) Run(ctx context.Context) {
 		})
 	}
 	if a.config.Receipts != nil {
+		tasks.Go(func() { a.serveDigestRequests(ctx) })
 		a.writeSummaries(ctx)
 	}
 	tasks.Wait()

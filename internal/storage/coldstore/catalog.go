@@ -62,9 +62,10 @@ type catalog struct {
 
 	mutex sync.RWMutex
 	// segments ascends. They overlap only if a writer began in the middle of the chain. Readers share it, so no element is overwritten.
-	segments      []segment
-	listings      []listing // Of each of segments.
-	missingHeight uint64    // The lowest that no segment covers.
+	segments []segment
+	listings []listing // Of each of segments.
+	// covered ends at the first hole. It begins at 1 unless setStartHeight has been called.
+	covered store.Range
 
 	listedEnd atomic.Uint64
 	// The next two count the names of each copy in listings and in unresolved.
@@ -72,7 +73,7 @@ type catalog struct {
 }
 
 func newCatalog(prefix string) *catalog {
-	return &catalog{prefix: prefix, suspects: make(chan segment, maxSuspects)}
+	return &catalog{prefix: prefix, suspects: make(chan segment, maxSuspects), covered: store.Range{Begin: 1, End: 1}}
 }
 
 func (c *catalog) findListing(heights segment) listing {
@@ -141,7 +142,25 @@ func (c *catalog) mergeClaims(claims []claim) {
 		}
 	}
 	appendLater(len(laterSegments))
-	c.missingHeight = c.skipCovered(max(1, c.missingHeight), func(copySet) bool { return true })
+	c.updateCovered(c.covered.Begin)
+}
+
+// setStartHeight states that no segment is expected below height.
+func (c *catalog) setStartHeight(height uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.updateCovered(height)
+}
+
+// updateCovered lets covered begin at startHeight, or at an earlier segment. The caller holds mutex.
+func (c *catalog) updateCovered(startHeight uint64) {
+	if len(c.segments) > 0 {
+		startHeight = min(startHeight, c.segments[0].Begin)
+	}
+	if startHeight != c.covered.Begin {
+		c.covered = store.Range{Begin: startHeight, End: startHeight}
+	}
+	c.covered.End = c.skipCovered(c.covered.End, func(copySet) bool { return true })
 }
 
 // getListedEnd returns the end of the highest segment that a copy has listed, on any branch.
@@ -189,12 +208,12 @@ func (c *catalog) findSegment(height uint64) (found listedSegment, isFound bool)
 	return found, isFound
 }
 
-// listSegments returns the segments that begin below endHeight, which the caller must not modify, and the lowest height that none covers.
-func (c *catalog) listSegments(endHeight uint64) (_ []segment, missingHeight uint64) {
+// listSegments returns the segments that begin below endHeight, which the caller must not modify, and c.covered.
+func (c *catalog) listSegments(endHeight uint64) (_ []segment, covered store.Range) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	count := sort.Search(len(c.segments), func(index int) bool { return c.segments[index].Begin >= endHeight })
-	return c.segments[:count:count], max(1, c.missingHeight)
+	return c.segments[:count:count], c.covered
 }
 
 func (c *catalog) computeNameLimit() uint64 {

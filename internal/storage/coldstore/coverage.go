@@ -46,9 +46,10 @@ func (s *series) findExpectedHeight() uint64 {
 // updateCoverage returns an error if fewer than the required copies list a height that the node no longer stores.
 func (s *series) updateCoverage(now time.Time) error {
 	c, archivedHeight, firstHeight := &s.coverage, s.archivedHeight.Load(), s.findExpectedHeight()
-	if s.catalog.hasUnresolvedBelow(archivedHeight) || (firstHeight > 1 && !s.isListed) {
+	if s.catalog.hasUnresolvedBelow(archivedHeight) || (firstHeight > 1 && !s.hasListedReleased()) {
 		return nil // The header hashes or the listing that tell are still missing.
 	}
+	s.catalog.setStartHeight(firstHeight)
 	advanceHeight := func(height *atomic.Uint64, isEnough func(copySet) bool) uint64 {
 		height.Store(s.catalog.findMissingHeight(max(firstHeight, height.Load()), isEnough))
 		return height.Load()
@@ -79,13 +80,20 @@ func (s *series) updateCoverage(now time.Time) error {
 
 // listAgain lists copies from height on if *dueAt has passed, and then postpones it by at least minInterval.
 func (s *series) listAgain(now time.Time, dueAt *time.Time, height uint64, copies copySet, minInterval time.Duration) {
-	if !s.isListed || now.Before(*dueAt) {
+	if copies &= s.listedCopies; copies == 0 || now.Before(*dueAt) {
 		return
 	}
 	startedAt := time.Now()
 	_, _ = s.archive.listCopies(s.catalog, height, copies) // The next upload reports a failing store.
-	s.completeHeight = min(s.completeHeight, height)
+	for index := range s.completions {
+		s.completions[index].height = min(s.completions[index].height, height)
+	}
 	*dueAt = now.Add(max(minInterval, relistFactor*time.Since(startedAt)))
+}
+
+// hasListedReleased reports whether the copies that have been listed include one of any RequiredCopies.
+func (s *series) hasListedReleased() bool {
+	return s.listedCopies.countCopies() > max(0, len(s.archive.config.Copies)-RequiredCopies)
 }
 
 func (s *series) hasRequiredCopies(copies copySet) bool {

@@ -67,7 +67,7 @@ func newFixture(t *testing.T, config Config) *fixture {
 	f := &fixture{Node: chaintest.NewNode(t, reference, chain.Config{Limits: chain.Limits{CheckpointBlocks: 4, SegmentBytes: 4096}}), t: t}
 	f.AdvanceToTip()
 	require.NoError(t, f.Sync())
-	config.Network, config.GroupSegments = reference.Network.ID, 3
+	config.Network, config.GroupSegments, config.LocalStore = reference.Network.ID, 3, newStore(t)
 	f.archive = New(t.Context(), config)
 	f.restartNode()
 	return f

@@ -21,8 +21,8 @@ func (s *series) skipHole(now time.Time, height uint64) (hasProgressed bool) {
 	if end == 0 || !s.isHoleOverdue(now, s.blockedSince) || s.catalog.hasUnresolvedBelow(end) {
 		return false
 	}
-	_, missingBlockHeight := s.archive.blocks.listSegments(0)
-	if s.catalog == s.archive.receipts && missingBlockHeight >= end && !s.isBudgetReached() {
+	_, coveredBlocks := s.archive.blocks.listSegments(0)
+	if s.catalog == s.archive.receipts && coveredBlocks.Begin == 1 && coveredBlocks.End >= end && !s.isBudgetReached() {
 		return false // A replay computes them.
 	}
 	if end = min(end, s.config.Chain.FindStoredHeight(height)); end > height {

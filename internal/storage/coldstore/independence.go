@@ -10,12 +10,26 @@ import (
 	"time"
 )
 
+const probeRetryInterval = 10 * time.Second
+
 // independenceState is the result of the last probe of the copies.
 type independenceState struct {
 	mutex   sync.Mutex
 	copies  copySet // They are different stores.
 	retryAt time.Time
 	lastErr atomic.Pointer[error] // Nil if every probed copy has passed.
+}
+
+// retryIndependence repeats a failed probe when that is due. Otherwise its error would last until the next release.
+func (a *Archiver) retryIndependence(now time.Time) {
+	state := &a.independence
+	if state.lastErr.Load() == nil || !state.mutex.TryLock() {
+		return
+	}
+	isDue := !now.Before(state.retryAt)
+	if state.mutex.Unlock(); isDue {
+		_ = a.checkIndependence(now, a.archive.getAllCopies()) // GetStatus reports it.
+	}
 }
 
 // checkIndependence fails unless RequiredCopies of copies are different stores. It writes another value to one name in each, so
@@ -52,7 +66,7 @@ func (a *Archiver) checkIndependence(now time.Time, copies copySet) error {
 		return err
 	})
 	err := errors.Join(failures...)
-	state.copies, state.retryAt = copies, now.Add(suspensionTime)
+	state.copies, state.retryAt = copies, now.Add(probeRetryInterval)
 	if state.lastErr.Store(nil); err != nil {
 		state.lastErr.Store(&err)
 	}

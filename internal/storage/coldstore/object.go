@@ -143,8 +143,9 @@ func (m memoryReader) ReadAt(buffer []byte, offset int64) (int, error) {
 
 // object is one copy of a segment's blocks or receipts.
 type object struct {
-	reader  io.ReaderAt
-	offsets []int64 // Of each frame, and of the end of the last.
+	reader    io.ReaderAt
+	offsets   []int64 // Of each frame, and of the end of the last.
+	copyIndex int     // In Config.Copies. Only readObject sets it.
 	// One of the next two caches the first frame.
 	headers          atomic.Pointer[headerList]
 	receiptDirectory atomic.Pointer[receiptDirectory]

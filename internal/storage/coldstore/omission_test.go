@@ -1,7 +1,6 @@
 package coldstore
 
 import (
-	"errors"
 	"os"
 	"testing"
 
@@ -20,14 +19,7 @@ func TestCopyThatOmitsEntriesHidesNoneAndIsRepaired(t *testing.T) {
 			first := newStore(t)
 			f := newFixture(t, Config{Copies: []objectstore.Store{first, newStore(t)}})
 			f.requireRelease()
-			path, intact := readObjectFile(t, first, f.archive.receipts.getName(firstSegment))
-			opened, err := f.archive.openObject(memoryReader(intact), int64(len(intact)))
-			require.NoError(t, err)
-			frames, err := opened.readFrames(0, opened.countFrames())
-			require.NoError(t, err)
-			alterFrames(frames)
-			altered, err := f.archive.encodeObject(frames)
-			require.NoError(t, errors.Join(err, os.WriteFile(path, altered, 0o600)))
+			f.alterObject(first, f.archive.receipts.getName(firstSegment), alterFrames)
 
 			reader, result := f.archive.NewReader(t.Context(), f.Chain, tipHeight), f.Reference.Results[1]
 			entries, err := reader.ListEntries(result.Receipts[0].Account, 1, 5)

@@ -5,7 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"maps"
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -43,16 +44,19 @@ func newSearchState() searchState {
 	return state
 }
 
-// Reader serves the lookups of one request. Every receipt that it returns is verified against the chain. That it finds none is only
-// the claim of the copies that respond.
+// Reader serves the lookups of one request. Every receipt that it returns is verified against the chain. A lookup that finds none rests on
+// digests of verified indexes, or on RequiredCopies. A page that ends early is only the claim of the copies that respond.
 type Reader struct {
 	ctx       context.Context
 	archive   *Archive
 	trusted   *chain.Chain
 	tipHeight uint64
 	segments  []segment
-	endHeight uint64
+	covered   store.Range
 	pause     func()
+
+	searchedHeight, boundHeight uint64
+	absences                    []copySet // During findEntry, the copies without a match in each of segments.
 
 	selectedCopy []int         // The only copy to read, or nil.
 	skipped      map[int]error // By the index of the segment.
@@ -70,7 +74,8 @@ type provenTree struct {
 // NewReader returns a Reader of the receipts up to tipHeight.
 func (a *Archive) NewReader(ctx context.Context, trusted *chain.Chain, tipHeight uint64) *Reader {
 	reader := &Reader{ctx: ctx, archive: a, trusted: trusted, tipHeight: tipHeight, pause: func() {}, skipped: map[int]error{}}
-	reader.segments, reader.endHeight = a.receipts.listSegments(tipHeight + 1)
+	reader.segments, reader.covered = a.receipts.listSegments(tipHeight + 1)
+	reader.searchedHeight = math.MaxUint64
 	return reader
 }
 
@@ -82,8 +87,9 @@ func (a *Archive) FindUnarchivedHeight() uint64 {
 // SetPause makes lookups call pause before each round of reads, on the caller's goroutine. It can block while other lookups run.
 func (r *Reader) SetPause(pause func()) { r.pause = pause }
 
-// GetEndHeight returns the lowest height that no segment covers.
-func (r *Reader) GetEndHeight() uint64 { return r.endHeight }
+// GetCoveredHeights returns the heights that the segments cover without a hole. A retention had deleted the earlier ones before there
+// was an archive.
+func (r *Reader) GetCoveredHeights() store.Range { return r.covered }
 
 // probeSegments calls probe for the segments at indexes concurrently.
 func probeSegments[Result any](r *Reader, indexes []int, probe func(receiptObject) (Result, error)) ([]Result, []error) {
@@ -163,62 +169,37 @@ func (r *Reader) listCopies() []int {
 	return r.archive.rankCopies()
 }
 
-// searchCopies repeats a search that has found nothing with each other copy that is not failing, because nothing proves a miss. search
-// returns the height of the first entry that it has found, or 0.
-func (r *Reader) searchCopies(search func() (foundHeight uint64, err error)) error {
-	firstCopy := r.listCopies()[0]
-	if foundHeight, err := search(); foundHeight != 0 || err != nil {
-		return err
-	}
-	if len(r.skipped) > 0 {
-		return errors.Join(slices.Collect(maps.Values(r.skipped))...)
-	}
-	defer func() { r.selectedCopy = nil }()
-	for rank, copyIndex := range r.listCopies() {
-		if (rank == 0 && copyIndex == firstCopy) || r.archive.penaltyEnds[copyIndex].Load() > time.Now().UnixNano() {
-			continue
-		}
-		r.selectedCopy, r.observations = []int{copyIndex}, nil
-		if foundHeight, err := search(); foundHeight != 0 { // Otherwise the first answer stands, also after an error.
-			r.reportOmission(r.findIndexAtHeight(foundHeight))
-			return err
-		}
-	}
-	return r.ctx.Err()
-}
-
-// reportOmission schedules the repair of the segment at index, and of its summary.
-func (r *Reader) reportOmission(index int) {
-	r.archive.receipts.reportSuspect(r.segments[index])
-	if size := r.archive.config.GroupSegments; (index/size+1)*size <= len(r.segments) {
-		r.archive.unreadableGroup.Store(new(r.segments[index/size*size:][:size]))
-	}
-	r.archive.objects.Purge() // An altered directory stays valid in the cache after the repair.
-}
-
-// findEntry returns the verified entry of expected, which at most one receipt satisfies, or nil. The search ends at the newest segment
-// with a match of one of bounds.
-func (r *Reader) findEntry(account protocol.Address, expected query, bounds ...query) (entry *Entry, err error) {
+// findEntry returns the verified entry of one of answers, which at most one receipt satisfies, or nil. The search ends at the newest
+// segment with a match of one of bounds.
+func (r *Reader) findEntry(account protocol.Address, answers []query, bounds ...query) (entry *Entry, err error) {
+	r.startAbsences()
+	defer func() { r.absences = nil }()
+	r.boundHeight = 0
 	if height, isKnown := r.archive.searches.hitHeights.Get(account); isKnown {
 		if index := r.findIndexAtHeight(height); index < len(r.segments) {
 			// A failure recurs below if the search needs this segment.
-			if entries, failures := probeSegments(r, []int{index}, newProbe(expected)); entries[0] != nil && failures[0] == nil {
+			if entries, failures := probeSegments(r, []int{index}, newProbe(answers, nil)); entries[0] != nil && failures[0] == nil {
 				return entries[0], nil
 			}
 		}
 	}
-	queries := append([]query{expected}, bounds...)
 	var hashes []lookupHash
-	for _, next := range queries {
+	for _, next := range slices.Concat(answers, bounds) {
 		hashes = append(hashes, next.hash)
 	}
 	err = r.searchCopies(func() (foundHeight uint64, _ error) {
-		_, found, err := r.searchBackward(0, len(r.segments), hashes, newProbe(queries...))
-		if found == nil || !expected.isMatch(found.Receipt) {
+		index, found, err := r.searchBackward(0, len(r.segments), hashes, newProbe(answers, bounds))
+		if found == nil {
 			return 0, err
+		} else if slices.ContainsFunc(answers, func(answer query) bool { return answer.isMatch(found.Receipt) }) {
+			entry = found
+			return found.Height, nil
 		}
-		entry = found
-		return found.Height, nil
+		r.boundHeight = found.Height
+		for earlier := range index {
+			r.absences[earlier] = provedAbsence
+		}
+		return 0, nil
 	})
 	if entry == nil {
 		return nil, err
@@ -227,25 +208,27 @@ func (r *Reader) findEntry(account protocol.Address, expected query, bounds ...q
 	return entry, nil
 }
 
-// newProbe returns a function that finds the verified entry of the first of queries that matches in a segment.
-func newProbe(queries ...query) func(receiptObject) (*Entry, error) {
+// newProbe returns a function that finds the verified entry of the first of answers, or else of bounds, that matches in a segment.
+func newProbe(answers, bounds []query) func(receiptObject) (*Entry, error) {
 	return func(source receiptObject) (*Entry, error) {
-		for _, next := range queries {
-			if entry, err := source.findByHash(next.hash, next.isMatch); err != nil {
-				return nil, err
-			} else if entry != nil {
-				return entry, source.verifyEntry(entry)
+		entry, err := source.findOrExclude(answers)
+		for index := 0; index < len(bounds) && entry == nil && err == nil; index++ {
+			if entry, err = source.findByHash(bounds[index]); entry != nil {
+				err = source.verifyEntry(entry)
 			}
 		}
-		return nil, nil
+		return entry, err
 	}
 }
 
+// GetBoundHeight returns a height below which the last miss needed no search, or 0.
+func (r *Reader) GetBoundHeight() uint64 { return r.boundHeight }
+
 // FindByID returns the sender's receipt of a transaction or the credit of a transfer from another shard, or nil.
 func (r *Reader) FindByID(id protocol.Hash) (*Entry, error) {
-	return r.findEntry(protocol.Address{}, query{hashID(&id), func(receipt *protocol.Receipt) bool {
+	return r.findEntry(protocol.Address{}, []query{{hashID(&id), func(receipt *protocol.Receipt) bool {
 		return receipt.TransactionID == id && isFoundByID(receipt)
-	}})
+	}}})
 }
 
 func newNonceQuery(account protocol.Address, nonce uint64) query {
@@ -257,16 +240,16 @@ func newNonceQuery(account protocol.Address, nonce uint64) query {
 // FindByNonce returns the entry that used or voided a nonce of account, or nil.
 func (r *Reader) FindByNonce(account protocol.Address, nonce uint64) (*Entry, error) {
 	voidedHash := hashProperty(&account, propertyVoided, nil)
-	return r.findEntry(account, newNonceQuery(account, nonce), query{voidedHash, func(receipt *protocol.Receipt) bool {
+	return r.findEntry(account, []query{newNonceQuery(account, nonce), {voidedHash, func(receipt *protocol.Receipt) bool {
 		return receipt.Account == account && receipt.Voided.Contains(nonce)
-	}})
+	}}})
 }
 
 // FindByKey returns the entry that used a payment key of account, or nil. The search ends at the account's first point keys.
 func (r *Reader) FindByKey(account protocol.Address, key protocol.PaymentKey, point uint64) (*Entry, error) {
-	return r.findEntry(account, query{hashProperty(&account, propertyKey, key[:]), func(receipt *protocol.Receipt) bool {
+	return r.findEntry(account, []query{{hashProperty(&account, propertyKey, key[:]), func(receipt *protocol.Receipt) bool {
 		return receipt.Account == account && receipt.PaymentKey == key
-	}}, newNonceQuery(account, protocol.KeyedNonceBase+point+1))
+	}}}, newNonceQuery(account, protocol.KeyedNonceBase+point+1))
 }
 
 // ReadHeader returns the verified header at height.

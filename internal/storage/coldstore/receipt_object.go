@@ -191,9 +191,9 @@ func (o receiptObject) visitEntries(account protocol.Address, firstSequence uint
 // the first entry of its pack, which must have packKey, or else with the account's first entry, which has an index record.
 func (o receiptObject) checkPrefixCollision(account protocol.Address, firstInPack *lazyEntry, packKey entryKey) error {
 	if packKey.account != account {
-		_, err := o.findByHash(hashProperty(&account, propertyEntry, nil), func(receipt *protocol.Receipt) bool {
+		_, err := o.findByHash(query{hashProperty(&account, propertyEntry, nil), func(receipt *protocol.Receipt) bool {
 			return receipt.Account == account
-		})
+		}})
 		return err
 	}
 	entry, err := o.completeEntry(firstInPack)
@@ -251,23 +251,35 @@ func (o receiptObject) verifyEntry(entry *Entry) error {
 	return err
 }
 
-// findByHash returns an entry with hash that satisfies isMatch, or nil.
-func (o receiptObject) findByHash(hash lookupHash, isMatch func(*protocol.Receipt) bool) (found *Entry, _ error) {
+func (o receiptObject) readBucket(hash lookupHash) ([]byte, error) {
 	frames, err := o.source.readFrames(firstBucketFrame+hash.getBucket(), firstBucketFrame+hash.getBucket()+1)
+	return frames[0], err
+}
+
+// searchBucket reads the entries of the records with the hash of expected, up to the first match. It returns the last, and their number.
+func (o receiptObject) searchBucket(records []byte, expected query) (last *Entry, recordCount int, err error) {
+	visitRecords(records, func(suffix []byte, ordinal uint64) bool {
+		if !bytes.Equal(suffix, expected.hash[1:]) {
+			return true
+		}
+		recordCount++
+		last, err = o.readIndexedEntry(ordinal, expected.hash)
+		return err == nil && (last == nil || !expected.isMatch(last.Receipt))
+	})
+	return last, recordCount, err
+}
+
+// findByHash returns an entry that satisfies expected, or nil.
+func (o receiptObject) findByHash(expected query) (*Entry, error) {
+	records, err := o.readBucket(expected.hash)
 	if err != nil {
 		return nil, err
 	}
-	visitRecords(frames[0], func(suffix []byte, ordinal uint64) bool {
-		if !bytes.Equal(suffix, hash[1:]) {
-			return true
-		}
-		var entry *Entry
-		if entry, err = o.readIndexedEntry(ordinal, hash); entry != nil && isMatch(entry.Receipt) {
-			found = entry
-		}
-		return err == nil && found == nil
-	})
-	return found, err
+	last, _, err := o.searchBucket(records, expected)
+	if last == nil || !expected.isMatch(last.Receipt) {
+		return nil, err
+	}
+	return last, nil
 }
 
 // readIndexedEntry returns the entry at ordinal, or nil if it is above the tip. It must have hash, so that an altered transfer is not

@@ -23,7 +23,7 @@ type receiptVerifier struct {
 }
 
 // verifyReceipts checks the entries of an object against the trusted blocks of its segment, and its indexes against the entries.
-func verifyReceipts(blocks []*protocol.Block, heights segment, source *object) error {
+func verifyReceipts(blocks []*protocol.Block, heights segment, source *object) (*bucketDigests, error) {
 	v := &receiptVerifier{order: sortTransfers(blocks), indexes: newIndexBuilder(blocks)}
 	var receiptCount uint64
 	for _, block := range blocks {
@@ -32,13 +32,13 @@ func verifyReceipts(blocks []*protocol.Block, heights segment, source *object) e
 	}
 	indexFrames, err := source.readFrames(0, getFirstEntryFrame(heights))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := source.visitFrames(len(indexFrames), source.countFrames(), framesPerPack, maxReadBytes, v.addPack); err != nil {
-		return err
+		return nil, err
 	}
 	if v.indexes.entryCount != receiptCount {
-		return fmt.Errorf("%w: it has %d entries, expected %d", errInvalid, v.indexes.entryCount, receiptCount)
+		return nil, fmt.Errorf("%w: it has %d entries, expected %d", errInvalid, v.indexes.entryCount, receiptCount)
 	}
 	expectedFrames := v.indexes.encodeFrames(v.leaves, func(offset int, tree protocol.Tree) {
 		if header := &blocks[offset].Header; tree != header.Receipts {
@@ -48,7 +48,7 @@ func verifyReceipts(blocks []*protocol.Block, heights segment, source *object) e
 	if err == nil && !slices.EqualFunc(expectedFrames, indexFrames, bytes.Equal) {
 		err = fmt.Errorf("%w: its indexes do not match its receipts", errInvalid)
 	}
-	return err
+	return computeBucketDigests(indexFrames[firstBucketFrame:firstTreeFrame]), err
 }
 
 func (v *receiptVerifier) addPack(frames [][]byte) error {

@@ -47,11 +47,9 @@ type series struct {
 	blockedSince        time.Time // Since when the node has lacked the data of the next segment, or zero.
 	scrubAt             time.Time
 	uploadErr, scrubErr error
-	// Every copy lists the segments below completeHeight. completeNext pauses until completeAt after a failure.
-	completeHeight uint64
-	completeAt     time.Time
-	coverage       coverage
-	listedCopies   copySet // They have been listed from the genesis.
+	completions         [maxCopies]completion // By index of Config.Copies.
+	coverage            coverage
+	listedCopies        copySet // They have been listed from the genesis.
 	// Neither the node nor the archive has skippedHeights. No copy of the next segment to release has been valid from unverifiedSince on.
 	skippedHeights  store.RangeSet
 	unverifiedSince time.Time
@@ -62,6 +60,12 @@ type series struct {
 	handoverErr    error
 	// digests holds the SHA-256 of the objects that an upload has verified, so that their release need not decode them again.
 	digests *lru.Cache[segment, protocol.Hash]
+}
+
+// completion is the progress of completeNext for one copy, which lists the segments below height.
+type completion struct {
+	height  uint64
+	retryAt time.Time // After a failure.
 }
 
 // openSegment is the progress of the search for the end of a segment.
@@ -83,6 +87,7 @@ func (s *series) runStep(now time.Time) (hasProgressed bool, err error) {
 	isReleased, releaseErr := s.releaseNext(now)
 	s.setPending(isUploaded || isReleased || s.hasTriedUpload || releaseErr != nil)
 	s.scrubNext(now)
+	s.retryIndependence(now)
 	isCompleted := s.completeNext(now)
 	isVerified, verifyErr := s.verifyNext(now)
 	err = cmp.Or(uploadErr, releaseErr, listErr, verifyErr)
@@ -213,26 +218,39 @@ func (s *series) releaseNext(now time.Time) (hasProgressed bool, err error) {
 	return true, nil
 }
 
-// completeNext writes the oldest archived segment that a spare copy has missed. Only the gateway that uploads does that.
+// completeNext writes the oldest archived segment that a copy has missed, whatever the state of the others. Only the gateway that
+// uploads does that.
 func (s *series) completeNext(now time.Time) (hasProgressed bool) {
-	if s.config.Receipts == nil || s.isStandby || !s.isListed || now.Before(s.completeAt) {
+	if s.config.Receipts == nil || s.isStandby {
 		return false
 	}
-	for s.completeHeight = max(1, s.completeHeight); s.completeHeight < s.archivedHeight.Load(); {
-		listed, isFound := s.findSegment(s.completeHeight)
-		if !isFound { // No copy has it, which updateCoverage reports.
-			s.completeHeight = s.catalog.findNextBegin(s.completeHeight, s.archivedHeight.Load())
-			continue
-		} else if listed.copies.countCopies() == len(s.archive.config.Copies) {
-			s.completeHeight = listed.End
-			continue
+	for index := range s.archive.config.Copies {
+		if s.listedCopies&(1<<index) != 0 && !now.Before(s.completions[index].retryAt) && s.completeCopy(now, index) {
+			return true
 		}
-		if _, s.uploadErr = s.ensureCopies(listed.segment); s.uploadErr != nil {
-			s.completeAt = now.Add(suspensionTime)
-		}
-		return s.uploadErr == nil
 	}
 	return false
+}
+
+func (s *series) completeCopy(now time.Time, copyIndex int) (hasProgressed bool) {
+	c := &s.completions[copyIndex]
+	for c.height = max(1, c.height); c.height < s.archivedHeight.Load(); {
+		listed, isFound := s.findSegment(c.height)
+		if !isFound { // No copy has it, which updateCoverage reports.
+			c.height = s.catalog.findNextBegin(c.height, s.archivedHeight.Load())
+			continue
+		} else if listed.copies&(1<<copyIndex) != 0 {
+			c.height = listed.End
+			continue
+		}
+		var verified copySet
+		verified, s.uploadErr = s.ensureCopies(listed.segment)
+		if hasProgressed = verified&(1<<copyIndex) != 0; !hasProgressed {
+			c.retryAt = now.Add(suspensionTime)
+		}
+		break
+	}
+	return hasProgressed
 }
 
 // scrubNext verifies and repairs a segment of which a read has failed, or else now and then a random one.

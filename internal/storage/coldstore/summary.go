@@ -62,14 +62,20 @@ func (a *Archive) getSummaryName(group []segment) string {
 	return fmt.Sprintf("%ssummaries/%016x-%.16x", a.prefix, group[0].Begin, sha256.Sum256(bounds))
 }
 
-func (a *Archive) buildSummary(group []segment) ([]byte, error) {
-	bucketsBySegment := make([][][]byte, len(group))
+// buildSummaryFrames also reports whether the digests of every segment were known, against which it has checked their buckets.
+func (a *Archive) buildSummaryFrames(group []segment) (_ [][]byte, isVerified bool, _ error) {
+	bucketsBySegment, isVerified := make([][][]byte, len(group)), true
 	for index, heights := range group {
+		expected, isKnown := a.digests.segments.Get(heights)
+		isVerified = isVerified && isKnown
 		if err := a.readSegment(a.ctx, a.receipts, heights, func(source *object) (err error) {
 			bucketsBySegment[index], err = source.readFrames(firstBucketFrame, firstTreeFrame)
+			if err == nil && isKnown && *expected != *computeBucketDigests(bucketsBySegment[index]) {
+				err = fmt.Errorf("%w: its indexes have changed since their verification", errInvalid)
+			}
 			return err
 		}); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		for bucket, records := range bucketsBySegment[index] { // Dropping the ordinals saves a quarter of the memory.
 			suffixes := make([]byte, 0, len(records)/(suffixBytes+1)*suffixBytes)
@@ -101,11 +107,21 @@ func (a *Archive) buildSummary(group []segment) ([]byte, error) {
 			encoded = append(encoded, encodePack(pack.codePack)...)
 		}
 	}
-	return a.encodeObject(encoded)
+	return encoded, isVerified, nil
 }
 
-// ensureSummary writes the summary of group to the copies that lack it, or to all if a read of it has found damage.
-func (a *Archive) ensureSummary(group []segment, isDamaged bool) (err error) {
+func (a *Archive) buildSummary(group []segment) ([]byte, error) {
+	frames, _, err := a.buildSummaryFrames(group)
+	if err != nil {
+		return nil, err
+	}
+	return a.encodeObject(frames)
+}
+
+// ensureSummary writes the summary of group to the copies that lack it, or to all if a read of it has found damage. It succeeds if
+// RequiredCopies have it, because a read of another reports the lack.
+func (a *Archive) ensureSummary(group []segment, isDamaged bool) error {
+	var failures []error
 	buildOnce := sync.OnceValues(func() ([]byte, error) { return a.buildSummary(group) })
 	for _, store := range a.config.Copies {
 		remote := remoteObject{ctx: a.ctx, store: store, name: a.getSummaryName(group)}
@@ -116,9 +132,14 @@ func (a *Archive) ensureSummary(group []segment, isDamaged bool) (err error) {
 				copyErr = remote.uploadAll(data)
 			}
 		}
-		err = errors.Join(err, copyErr)
+		if copyErr != nil {
+			failures = append(failures, copyErr)
+		}
 	}
-	return err
+	if len(a.config.Copies)-len(failures) >= RequiredCopies {
+		return nil
+	}
+	return errors.Join(failures...)
 }
 
 // writeSummaries runs until ctx ends. It reports no error, because the series report a failing store.
@@ -130,6 +151,7 @@ func (a *Archiver) writeSummaries(ctx context.Context) {
 			return
 		case <-time.After(a.config.SegmentSpan + a.config.UploadDelay):
 		}
+		a.saveVerifiedGroups()
 		if group := a.archive.unreadableGroup.Swap(nil); group != nil {
 			_ = a.archive.ensureSummary(*group, true)
 		}
@@ -149,11 +171,16 @@ func (r *Reader) listCandidates(begin, end int, hashes []lookupHash) []int {
 	for offset := range byGroup {
 		tasks.Go(func() {
 			first := (begin/size + offset) * size
-			isCandidate := r.readSummary(first, hashes)
 			for index := max(begin, first); index < min(end, first+size); index++ {
-				if isCandidate == nil || isCandidate[index-first] {
+				if !r.isExcluded(index) {
 					byGroup[offset] = append(byGroup[offset], index)
 				}
+			}
+			if len(byGroup[offset]) == 0 {
+				return
+			}
+			if isCandidate := r.readSummary(first, hashes); isCandidate != nil {
+				byGroup[offset] = slices.DeleteFunc(byGroup[offset], func(index int) bool { return !isCandidate[index-first] })
 			}
 		})
 	}
@@ -163,25 +190,34 @@ func (r *Reader) listCandidates(begin, end int, hashes []lookupHash) []int {
 
 // readSummary reports for each segment of the group at index first whether it may have one of hashes. Without a summary it returns nil.
 func (r *Reader) readSummary(first int, hashes []lookupHash) (isCandidate []bool) {
-	size := r.archive.config.GroupSegments
-	if first+size > len(r.segments) {
+	group := r.archive.findGroup(r.segments, first)
+	if group == nil {
 		return nil
 	}
-	group := r.segments[first:][:size]
 	// A summary is optional, so it is not worth waiting for another copy.
 	if r.archive.readCopy(r.ctx, objectID{r.listCopies()[0], r.archive.getSummaryName(group)}, func(source *object) error {
-		isCandidate = make([]bool, size)
+		isCandidate = make([]bool, len(group))
+		isProved := true
 		for _, hash := range hashes {
-			pack := make(summaryPack, size)
-			frames, err := source.readPack(0, hash.getBucket()*packsPerBucket+int(hash[1]%packsPerBucket))
+			pack, number, isVerified := make(summaryPack, len(group)), hash.getBucket()*packsPerBucket+int(hash[1]%packsPerBucket), false
+			frames, err := source.readPack(0, number)
+			if err == nil {
+				isVerified, err = r.archive.verifySummaryPack(group, number, frames)
+			}
 			if err == nil {
 				err = decodePack(frames, pack.codePack)
 			}
 			if err != nil {
 				return err
 			}
+			isProved = isProved && isVerified
 			for index, fingerprints := range pack {
 				isCandidate[index] = isCandidate[index] || slices.Contains(fingerprints, binary.BigEndian.Uint16(hash[2:]))
+			}
+		}
+		for index := 0; r.absences != nil && index < len(group); index++ {
+			if !isCandidate[index] {
+				r.recordAbsence(first+index, source, isProved)
 			}
 		}
 		return nil
