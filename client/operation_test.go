@@ -79,5 +79,14 @@ func TestExecutedOrderIsNeverReportedAsRejected(t *testing.T) {
 		invoice.Amount++
 		require.Equal(t, client.StatusNotExecuted, submitOrder(officer, invoice, ben, cleo).Status)
 		require.EqualValues(t, 25, n.readReceivedAmount(1))
+
+		cancellation := protocol.OrderContent{Network: n.ID, Account: firm.Address, Nonce: 2, ValidUntil: validUntil}
+		cancellation.SetOperation(protocol.Operation{Kind: protocol.KindCancel})
+		require.Equal(t, executed, submitOrder(officer, cancellation, ben, cleo), "a late cancellation has the executed order's result")
+		require.Equal(t, client.StatusUnknown, submitOrder(stranger, cancellation, ben, cleo).Status)
+		cancellation.Nonce++
+		cancelled := submitOrder(officer, cancellation, ben, cleo)
+		require.Equal(t, client.StatusNotExecuted, cancelled.Status)
+		require.Equal(t, cancelled, submitOrder(officer, cancellation, ana.Key, ben))
 	})
 }

@@ -45,7 +45,8 @@ func (a *Account) ApproveOrder(ctx context.Context, order *protocol.Order) error
 // by this call or by an earlier one, the result has the receipts of the order's account and recipient. If another order has
 // used its nonce, it is StatusNotExecuted. If neither is known after the rejection order_nonce or not_approved, it is
 // StatusUnknown with ErrOrderUndecided and the submission's receipt. Any other rejection is that of the submission, and leaves
-// the order valid until it expires or its nonce is used.
+// the order valid until it expires or its nonce is used. As with CancelKey, the result of a cancellation is that of its nonce:
+// StatusNotExecuted, or that of the order that came first.
 func (a *Account) ExecuteOrder(ctx context.Context, order protocol.Order) (Result, error) {
 	order.Approvals = slices.SortedFunc(slices.Values(order.Approvals), func(first, second protocol.Approval) int {
 		return bytes.Compare(first.Key[:], second.Key[:])
@@ -85,11 +86,11 @@ func (a *Account) explainRejection(ctx context.Context, order *protocol.Order, s
 	transaction := &protocol.Transaction{TransactionContent: order.BuildContent()}
 	transaction.Nonce += protocol.OrderNonceBase
 	if found, err := reader.LookUpNonce(ctx, transaction.Nonce); err == nil {
-		if slices.Contains(ids, found.ID) {
+		if slices.Contains(ids, found.ID) || order.Kind == protocol.KindCancel {
 			return found
 		}
 		switch status := lightclient.ClassifyReceipt(transaction, found.Receipt); {
-		case found.Receipt.Operation != order.Kind, status == StatusNotExecuted && order.Kind != protocol.KindCancel:
+		case found.Receipt.Operation != order.Kind, status == StatusNotExecuted:
 			return Result{ID: protocol.HashValue(order), Nonce: transaction.Nonce, Status: StatusNotExecuted, Receipt: found.Receipt}
 		case status != StatusUnknown:
 			return found

@@ -140,6 +140,7 @@ func TestOrderCommandsRefuseBadInputAndRepeatSafely(t *testing.T) {
 	require.Equal(t, first, user.runJSON("order", "submit", "pay.json"))
 	require.Equal(t, first, user.runJSON("wallet", "status", "--nonce", "2000000000002", "--wallet", "officer.key"))
 	user.requireFailure("order_nonce", "order", "submit", "cancel.json")
+	user.requireFailure("order 2 has already executed", "order", "submit", "cancel.json", "--wallet", "operating.key")
 	require.Equal(t, "4000", user.readBalance("payee.key"))
 
 	proposed := user.runCommand("validator", "bond", "7", "--config", "net/validator-0-0/config.toml", "--wallet", "officer.key",

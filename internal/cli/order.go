@@ -158,6 +158,8 @@ func newOrderSubmitCommand(flags *walletFlags) *cobra.Command {
 		switch {
 		case errors.Is(err, client.ErrOrderUndecided):
 			err = fmt.Errorf("%w: %s", err, rejectionCauses[result.Receipt.Reason])
+		case order.Kind == protocol.KindCancel && (result.Status == client.StatusSettled || result.Status == client.StatusDebited):
+			err = fmt.Errorf("nothing is cancelled (order_nonce): order %d has already executed, as transaction %s", order.Nonce, result.ID)
 		case result.Status == client.StatusNotExecuted && result.Receipt.TransactionID != result.ID:
 			err = fmt.Errorf("the order can never execute (order_nonce): transaction %s has used its --nonce", result.Receipt.TransactionID)
 		case err != nil:
