@@ -23,7 +23,7 @@ import (
 
 const (
 	// batchIdleTimeout exceeds the time between a batch's commitment and its first payment.
-	batchIdleTimeout = 3 * time.Second
+	batchIdleTimeout = 10 * time.Second
 	// maxClockError is the offset that the client leaves uncorrected, plus the resolution of the dates that reveal it.
 	maxClockError    = 4 * time.Second
 	dayDuration      = 24 * time.Hour
@@ -89,6 +89,8 @@ The exit code is 0 only if every row is settled, or with --withdraw if every unp
 		"pay this batch's unpaid rows even if they resemble recent payments")
 	flags.IntVar(&options.duplicateDays, "duplicate-days", int(payout.DefaultDuplicateWindow/dayDuration),
 		"refuse rows that resemble payments of this many `days`; for a recurring payout, fewer than its interval")
+	flags.StringArrayVar(&options.run.IgnoredBatchIDs, "ignore-batch", nil,
+		"pay although the batch with this `ID` is unfinished, because no host is running it (repeatable)")
 	flags.BoolVar(&options.run.RetryRejected, "retry-rejected", false, "pay the rows that the ledger rejected in an earlier run")
 	addDurationFlag(command, &options.run.ProgressTimeout, "timeout", defaultWalletTimeout, "stop after this long without a result")
 	command.MarkFlagsMutuallyExclusive("withdraw", "retry-rejected")
@@ -118,6 +120,11 @@ func (o *payOptions) payFile(command *cobra.Command, path string) error {
 	}
 	if o.duplicateDays < 1 || o.duplicateDays > maxDuplicateDays {
 		return fmt.Errorf("--duplicate-days is %d, expected 1 to %d", o.duplicateDays, maxDuplicateDays)
+	}
+	for _, id := range o.run.IgnoredBatchIDs {
+		if err := payout.ValidateBatchID(id); err != nil {
+			return fmt.Errorf("--ignore-batch: %w", err)
+		}
 	}
 	o.run.DuplicateWindow = time.Duration(o.duplicateDays) * dayDuration
 	o.applyDefaults(command, path)
@@ -258,7 +265,8 @@ func (o *payOptions) runPayout(command *cobra.Command, journal *payout.Journal, 
 	if bar == nil {
 		return runErr
 	}
-	if _ = bar.Clear(); errors.Is(runErr, payout.ErrBatchConflict) || errors.Is(runErr, payout.ErrDuplicates) {
+	if _ = bar.Clear(); errors.Is(runErr, payout.ErrBatchConflict) || errors.Is(runErr, payout.ErrDuplicates) ||
+		errors.Is(runErr, payout.ErrOpenBatch) {
 		return runErr
 	}
 	if err := replaceFile(o.outputPath, journal.WriteResults); err != nil {

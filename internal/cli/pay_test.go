@@ -67,7 +67,7 @@ func TestKilledPayoutResumesAndReconciles(t *testing.T) {
 	}
 	entries := parseCSV(t, user.runCommand("statement"))
 	commitment, debits := entries[:2], entries[2:]
-	require.Regexp(t, "^payout batch [0-9a-f]{48}$", commitment[0]["reference"])
+	require.Regexp(t, "^payout batch [0-9a-f]{32} [0-9a-f]{16}$", commitment[0]["reference"])
 	require.Equal(t, []string{"-4", "1"}, []string{commitment[0]["balance_change"], commitment[1]["balance_change"]})
 	require.Len(t, debits, rowCount)
 	for _, row := range debits {

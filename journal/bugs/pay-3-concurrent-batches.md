@@ -6,12 +6,22 @@
 - **Fix:** a batch is refused if an earlier commitment has its digest. The ledger orders the commitments, so exactly one batch pays, also after kills and repeats.
   The window is anchored at the batch's own commitment, so the refusal does not expire. A follow-up with all the rows of its parent passes once the entries show each
   row's cancellation. A name that comes from a file is also compared with its case and Unicode variants, whatever `--allow-duplicates` says.
-- **Remains:** files that differ but share a row have different digests. The later batch waits until the account has been idle for 3 s and then sees the debits, which
-  covers a simultaneous start, but proves nothing about a host that pauses for longer or a row in flight.
 - **Not chosen:** row keys without the batch's name. The ledger would then pay a shared row once, but a batch could report another batch's payment as its own, and the keys of existing
-  batches would differ. A lock over all batches would let one unfinished batch block every other payout of the account.
-- **Cost:** the refused batch can pay the fee of its commitment. A batch that follows another host's within 2 minutes waits 3 s or more.
+  batches would differ.
+- **Cost:** the refused batch can pay the fee of its commitment.
 - **Tests:** `TestCopiesUnderDifferentNamesPayEachRowOnce`, `TestBatchWithoutPaymentsBlocksItsCopyUntilItIsWithdrawn`, `TestOtherSpellingOfFileNameIsNoNewBatch`,
   `TestConcurrentBatchesThatShareRowsRunInOrder`.
 - **After an independent test of the fix:** it refused a batch that 48128eb had paid in part, and advised the other batch's name. A batch that has sent payments is now compared only with
   payments (`TestPartlyPaidBatchContinuesDespiteEarlierCommitment`).
+
+## Different files that share a row
+
+- **Symptom:** their digests differ. The later batch waited until the account had been idle for 3 s, so both paid if the first host paused for longer or had the row in flight.
+- **Fix:** a batch sends one row only after all others have a receipt, and its commitment names that row's key. That key's receipt proves that the entries have every row of the batch.
+  A later batch pays only once it has read that receipt for each earlier commitment in its window. The timeout now decides only between waiting and a refusal. A row that the
+  ledger rejected can still be retried, so it blocks a row that resembles it until it is withdrawn.
+- **Not chosen:** a closing record, which costs a second fee. A lease in block time, which would end an abandoned batch by itself, but makes each late resumption pay for a new lease.
+- **Cost:** one more block per batch, and about 50 bytes of memory per keyed entry in the window. An unfinished batch blocks other hosts' payouts until it is finished or withdrawn,
+  or they pass `--ignore-batch`. Version 3 refuses to continue a batch that version 4 has started, and batches that version 3 starts are not waited for.
+- **Tests:** `TestConcurrentFilesPaySharedRowOnce`, `TestRowInFlightBlocksDifferentFile`, `TestUnfinishedBatchBlocksOtherHostsUntilItEnds`,
+  `TestRejectedRowMovesToAnotherFileOnlyAfterItsWithdrawal`. The property test now also races and kills different files, and catches the fix's removal at seed 15.

@@ -9,7 +9,8 @@
 - **Not chosen:** rendering these formats correctly. A renamed copy of a paid workbook would then be a new batch with new references.
 - **Check:** of 12,848 pairs of a value and a format, 3,834 are accepted. All equal LibreOffice's display, except the short system date, which is documented to be paid in ISO form.
   The first list also accepted a slash under a German, Dutch or Russian locale, where it stands for another separator.
-- **Remains:** the duplicate search does not know the other misreadings of 48128eb, such as a Hungarian month. For those, only the refusal of the workbook warns against a corrected copy.
+- **Dates:** the search also matches references that differ only in the language of a month or a weekday, or in the order of a date's parts (`TestDateInAnotherLanguageIsDuplicate`).
+  Serial numbers, times and exponents were already matched, as text that spreadsheets rewrite.
 - **Cost:** some formats that were read correctly are refused too, such as `000-0000`.
 - **Tests:** `TestReferenceNeedsKnownNumberFormat`, `TestBatchOfFileThatIsNowRefusedIsNeverPaidAgain`.
 - **After an independent test of the fix:** `"INV-2027-A"000` and formats with a suffix were still paid again. The search now tries each run of digits as the number, in both directions

@@ -5,6 +5,7 @@
 - **Cause:** only the workbook's request for a calculation was read, and not a sheet's.
 - **Fix:** stored results need confirmation if any sheet requests a calculation, a hidden one included, or if the workbook has the engine version 0, an incomplete calculation, or manual
   calculation without one on saving. So does a formula with `TODAY`, `NOW` or a random number.
-- **Remains:** a formula that reaches `TODAY` only through another cell is paid as it was saved.
+- **Indirect dependencies:** the reader follows references, names, tables and shared formulas from each such function, by the lines that enclose its cells in each column
+  (`TestFormulaThatDependsOnTheDateNeedsConfirmation`). Confirming all formulas instead would refuse a large workbook of lookups for a `TODAY` in its title.
 - **Cost:** the other sheets of a workbook with formulas are scanned once.
 - **Tests:** `TestEveryRequestForCalculationIsHonored`.

@@ -111,7 +111,7 @@ func TestHigherFeeNeedsConsentOnEveryHost(t *testing.T) {
 		return nil
 	}
 	summary := requireRun(t, disk, file, ledger, payout.Options{}, 1, "")
-	require.Equal(t, 2, summary.StatusCounts[client.StatusRefused])
+	require.Equal(t, map[client.Status]int{client.StatusSettled: 1, client.StatusRefused: 1, payout.StatusPending: 1}, summary.StatusCounts)
 	for _, host := range []vfs.FS{disk, vfs.NewMem()} {
 		for _, options := range []payout.Options{{}, {Withdraw: true}, {IsDryRun: true}, {MaxFee: new(uint64(fee))}} {
 			requireRun(t, host, file, ledger, options, 0, "above the limit of 0.03 EUR")

@@ -2,12 +2,14 @@ package payout
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/protocol"
@@ -16,15 +18,22 @@ import (
 
 const commitmentPrefix = "payout batch "
 
-// commitmentDigestBytes is what fits a reference in hexadecimal, after its prefix.
-const commitmentDigestBytes = 24
+const (
+	// commitmentDigestBytes is what fits a reference in hexadecimal, after its prefix.
+	commitmentDigestBytes = 24
+	// rowsTextBytes is the length of the part of a reference that identifies the rows: the prefix and 16 bytes of the digest.
+	rowsTextBytes = len(commitmentPrefix) + 32
+	// batchIDBytes is the length of a batch's ID, which is a prefix of the hexadecimal hash of its closing key.
+	batchIDBytes = 16
+)
 
 // ErrBatchConflict means that the batch's name belongs to other rows than those of the file.
 var ErrBatchConflict = errors.New("the batch has other rows")
 
 // commitment is the ledger's record of which rows a batch has: a transfer of one minor unit from the payer to itself.
 type commitment struct {
-	reference string // It has the digest of the rows.
+	// reference has the digest of the rows. If format version 4 has started the batch, it also has the batch's ID.
+	reference string
 	fee       uint64 // The fee in force when the batch started, which is the default limit for its rows.
 	// sequence and time are those of its receipt. The catalog stores neither, so there they are 0 and the time of the record.
 	sequence uint64
@@ -33,6 +42,43 @@ type commitment struct {
 
 func newCommitment(receipt *protocol.Receipt) *commitment {
 	return &commitment{reference: string(receipt.Reference), fee: receipt.Fee, sequence: receipt.Sequence, time: receipt.Time}
+}
+
+// getRowsText returns the part of the reference that is equal for batches with equal rows.
+func (c *commitment) getRowsText() string { return c.reference[:min(len(c.reference), rowsTextBytes)] }
+
+// getID returns "" for a batch that an earlier version has started.
+func (c *commitment) getID() string {
+	_, id, _ := strings.Cut(c.reference[len(c.getRowsText()):], " ")
+	return id
+}
+
+func formatBatchID(closingKey protocol.PaymentKey) string {
+	return hex.EncodeToString(closingKey[:batchIDBytes/2])
+}
+
+// findClosingRow returns the index of the row that a run sends only after every other row has a receipt. The first key of that row
+// is the batch's closing key: its receipt proves to any host that no first attempt of the batch can execute later.
+// The choice does not depend on the order of the rows.
+func (j *Journal) findClosingRow() (closingIndex int) {
+	for index := range j.states {
+		row, closing := &j.states[index], &j.states[closingIndex]
+		if cmp.Or(cmp.Compare(row.Amount, closing.Amount), strings.Compare(row.Reference, closing.Reference),
+			bytes.Compare(row.Recipient.KeyHash[:], closing.Recipient.KeyHash[:]),
+			cmp.Compare(row.Recipient.Shard, closing.Recipient.Shard), cmp.Compare(row.occurrence, closing.occurrence)) > 0 {
+			closingIndex = index
+		}
+	}
+	return closingIndex
+}
+
+// buildCommitmentReference omits the ID if an earlier version has sent rows, because the closing key may then be used already.
+func (r *runner) buildCommitmentReference() (string, error) {
+	if r.journal.hasSentRows() {
+		return computeCommitmentReference(r.journal.File.Rows), nil
+	}
+	closingKey, err := protocol.HashPaymentKey(r.payer.GetAddress(), r.journal.deriveOpenKey(r.closingIndex))
+	return r.rowsText + " " + formatBatchID(closingKey), err
 }
 
 // deriveCommitmentKey returns the payment key of a batch's commitment. Changing this function would let old batches change.
@@ -80,10 +126,14 @@ func (r *runner) readCommitment(ctx context.Context) error {
 
 // writeCommitment commits the batch to the rows of the file. It fails if another host has just committed it to others.
 func (r *runner) writeCommitment(ctx context.Context) error {
+	reference, err := r.buildCommitmentReference()
+	if err != nil {
+		return err
+	}
 	r.watchdog.reset()
 	result, err := r.payer.Pay(ctx, client.Payment{
 		Key: deriveCommitmentKey(r.journal.batchName), Recipient: r.payer.GetAddress(), Amount: 1,
-		Reference: []byte(r.fileReference), MaxFee: &r.feeLimit,
+		Reference: []byte(reference), MaxFee: &r.feeLimit,
 	})
 	if result.Receipt == nil {
 		return fmt.Errorf("record the rows of batch %q on the ledger: %w", r.journal.batchName, err)
@@ -102,7 +152,7 @@ func (r *runner) acceptCommitment(result client.Result) error {
 }
 
 func (r *runner) checkCommitment() error {
-	if r.journal.commitment.reference == r.fileReference {
+	if r.journal.commitment.getRowsText() == r.rowsText {
 		return nil
 	}
 	return fmt.Errorf("%w: the ledger records %q with rows that differ from those of %s, and this run paid nothing.\n"+

@@ -1,6 +1,7 @@
 package payout_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ import (
 const (
 	bugSkipsUnreadable   seededBug = "unreadable entries count as absent"
 	bugEndsAtBalance     seededBug = "the search ends at the balance of a lagging gateway"
+	bugIgnoresBatchID    seededBug = "a batch with other rows counts as finished"
 	bugIgnoresCommitment seededBug = "the commitments of other batches are ignored"
 )
 
@@ -39,6 +41,7 @@ type copyScenario struct {
 	pool   []client.Payment // Sent by killed clients. Each can execute at any later time.
 	// hasFaults enables lag and archive failures. hasRaces also enables concurrent runs and kills.
 	hasFaults, hasRaces bool
+	hasEqualRows        bool // Otherwise the files share their first 3 rows.
 	runningCount        int
 	counts              map[string]int // Of the situations that have occurred.
 }
@@ -64,7 +67,7 @@ func (s *copyScenario) drawFault(isEnabled bool, situation string, period int) b
 // interleaveRuns lets other hosts and pooled transactions act.
 func (s *copyScenario) interleaveRuns() {
 	if s.drawFault(s.hasRaces && s.runningCount < 3, "concurrent run", 3) {
-		_ = s.runCopy(s.random.IntN(4), 3) // A refusal is always allowed.
+		_ = s.runCopy(s.random.IntN(4)) // A refusal is always allowed.
 	}
 	if s.drawFault(len(s.pool) > 0, "late execution", 4) {
 		s.drainPool()
@@ -104,6 +107,10 @@ func (p *faultyPayer) ReadStoredEntries(ctx context.Context, afterSequence, last
 		lastSequence = min(lastSequence, p.balanceCount)
 	}
 	return p.mockLedger.ReadStoredEntries(ctx, afterSequence, lastSequence, func(entry *protocol.Receipt) {
+		if s.bug == bugIgnoresBatchID && entry.Counterparty == payerAddress {
+			entry = new(*entry)
+			entry.Reference = entry.Reference[:bytes.LastIndexByte(entry.Reference, ' ')]
+		}
 		if s.bug != bugIgnoresCommitment || entry.Counterparty != payerAddress {
 			visitEntry(entry)
 		}
@@ -131,8 +138,12 @@ func (p *faultyPayer) SubmitPayment(ctx context.Context, payment client.Payment,
 	return nil
 }
 
-// runCopy runs the first rowCount rows of the payout under the name with nameIndex, on a host with an empty disk.
-func (s *copyScenario) runCopy(nameIndex, rowCount int) error {
+// runCopy runs the payout under the name with nameIndex, on a host with an empty disk.
+func (s *copyScenario) runCopy(nameIndex int) error {
+	rowCount := 3
+	if !s.hasEqualRows {
+		rowCount += nameIndex
+	}
 	time.Sleep(time.Duration(s.random.Int64N(int64(time.Second))))
 	s.runningCount++
 	defer func() { s.runningCount-- }()
@@ -159,28 +170,22 @@ func runWithPayer(t *testing.T, file *payout.File, payer payout.Payer, batchIdle
 	return errors.Join(err, journal.Close())
 }
 
-// playCopies returns how often each row was paid. With hasRaces, copies with equal rows run concurrently and are killed. Otherwise files
-// that share some rows run one after the other.
+// playCopies returns how often each row was paid. With hasRaces, files run concurrently and are killed, and for half of the seeds they
+// have equal rows. Otherwise they run one after the other.
 func playCopies(t *testing.T, seed uint64, hasRaces bool, bug seededBug, counts map[string]int) (paymentCounts []int) {
 	s := &copyScenario{
 		t: t, bug: bug, random: rand.New(rand.NewPCG(seed, 1)), ledger: newMockLedger(),
-		hasFaults: true, hasRaces: hasRaces, counts: counts,
-	}
-	runName := func(nameIndex int) error {
-		if hasRaces {
-			return s.runCopy(nameIndex, 3)
-		}
-		return s.runCopy(nameIndex, 3+nameIndex)
+		hasFaults: true, hasRaces: hasRaces, hasEqualRows: hasRaces && seed%4 < 2, counts: counts,
 	}
 	synctest.Test(t, func(t *testing.T) {
 		s.t = t
 		for range 6 {
-			_ = runName(s.random.IntN(4)) // A refusal is always allowed.
+			_ = s.runCopy(s.random.IntN(4)) // A refusal is always allowed.
 		}
 		s.hasFaults, s.hasRaces = false, false
 		s.drainPool()
 		for nameIndex := range 4 {
-			if err := runName(nameIndex); err != nil {
+			if err := s.runCopy(nameIndex); err != nil && !errors.Is(err, payout.ErrOpenBatch) {
 				require.ErrorIs(t, err, payout.ErrDuplicates)
 			}
 		}
@@ -198,7 +203,9 @@ func TestCopiesUnderDifferentNamesPayEachRowOnce(t *testing.T) {
 }
 
 func TestCopiesCatchSeededBugs(t *testing.T) {
-	for bug, hasRaces := range map[seededBug]bool{bugSkipsUnreadable: false, bugEndsAtBalance: false, bugIgnoresCommitment: true} {
+	for bug, hasRaces := range map[seededBug]bool{
+		bugSkipsUnreadable: false, bugEndsAtBalance: false, bugIgnoresCommitment: true, bugIgnoresBatchID: true,
+	} {
 		seed := uint64(0)
 		for ; slices.Max(playCopies(t, seed, hasRaces, bug, map[string]int{})) == 1; seed++ {
 			require.Less(t, seed, uint64(150), "no seed catches the bug: %s", bug)

@@ -1,6 +1,7 @@
 package payout_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -26,7 +27,7 @@ func requireTextReading(t *testing.T, text, expected string) {
 }
 
 func TestTotalWithRecipientIsRefused(t *testing.T) {
-	const refusal = "error: is labelled as a total"
+	const refusal, unlabelled = "error: is labelled as a total", "error: can be a subtotal"
 	for rows, expected := range map[string]string{
 		"Alpha,@,100\nAlpha Total,@,100\nBeta,^,200":                            refusal,
 		"Alpha,@,100\nBeta,^,200\nBeta,^,50\nSubtotal,^,250":                    refusal,
@@ -36,6 +37,13 @@ func TestTotalWithRecipientIsRefused(t *testing.T) {
 		"Total Energies,@,100\nTotal Energies Total,@,100":                      refusal,
 		"Alpha,^,70\nTotal Energies,@,100\nTotal Energies,@,100":                "270",
 		"Li,^,100\nWing Sum Chan,@,100\nTotal Energies,^,100\nAl,@,100\nLi,^,7": "407",
+		"Alpha,@,70\nAlpha,@,30\n,@,100\nBeta,^,200":                            unlabelled,
+		"Beta,^,5\n,@,100\nAlpha,@,70\nAlpha,@,30":                              unlabelled,
+		"Alpha,@,70\n,@,70\nBeta,^,30\n,^,30":                                   unlabelled,
+		"Alpha,@,70\nAlpha,@,30\nAlpha,@,100":                                   "200",
+		"Alpha,@,70\nAlpha,@,30\n,^,100":                                        "200",
+		"Alpha,@,70\n,@,30\n,@,100\n,@,100":                                     "300",
+		"Alpha,@,70\n,@,70\nBeta,^,30":                                          "170",
 		"Lump sum 2,@,100\nLump sum 3,@,100":                                    "200",
 		"Li,^,100\nZwischentotal,@,100":                                         refusal,
 		"Summer camp,@,100\nTotally Tiles,@,100\nSuma Reddy,@,100":              "300",
@@ -260,4 +268,52 @@ func TestMisreadAndDisplayedReferencesAreDuplicates(t *testing.T) {
 			requireRun(t, vfs.NewMem(), files[1-index], ledger, payout.Options{}, 0, resemblance)
 		}
 	}
+}
+
+func TestDateInAnotherLanguageIsDuplicate(t *testing.T) {
+	for _, test := range []struct {
+		paid, displayed string
+		isDuplicate     bool
+	}{
+		{"Gehalt március 2027", "Gehalt März 2027", true},
+		{"Gehalt márc. 27", "Gehalt Mrz 27", true},
+		{"Pay Friday, March 05, 2027", "Pay Freitag, 5. März 2027", true},
+		{"Pay Friday, March 05, 2027", "Pay viernes, 5 de marzo de 2027", true},
+		{"46451", "2027年3月5日", true},
+		{"Gehalt március 2027", "Gehalt April 2027", false},
+		{"Gehalt március 2027", "Bonus März 2027", false},
+		{"Gehalt január 2027", "Gehalt Januar 2027", true}, {"Gehalt február 2027", "Gehalt Februar 2027", true},
+		{"Gehalt április 2027", "Gehalt April 2027", true}, {"Gehalt május 2027", "Gehalt Mai 2027", true},
+		{"Gehalt június 2027", "Gehalt Juni 2027", true}, {"Gehalt július 2027", "Gehalt Juli 2027", true},
+		{"Gehalt augusztus 2027", "Gehalt August 2027", true}, {"Gehalt szeptember 2027", "Gehalt September 2027", true},
+		{"Gehalt október 2027", "Gehalt Oktober 2027", true}, {"Gehalt december 2027", "Gehalt Dezember 2027", true},
+		{"Rent April 5", "Rent May 4", false},
+		{"Mzda říjen 2027", "Mzda listopad 2027", false},
+	} {
+		ledger := newMockLedger()
+		requireRun(t, vfs.NewMem(), buildFile("may.xlsx", "10 "+test.paid), ledger, payout.Options{}, 1, "")
+		_, err := runPayout(t, vfs.NewMem(), buildFile("may.csv", "10 "+test.displayed), ledger, payout.Options{})
+		require.Equal(t, test.isDuplicate, errors.Is(err, payout.ErrDuplicates), "%v: %v", test, err)
+	}
+}
+
+func TestFormulaThatDependsOnTheDateNeedsConfirmation(t *testing.T) {
+	const outdated = "error: has no current result"
+	formatFormula := func(formula string) string { return "<c><f>" + formula + "</f><v>320</v></c>" }
+	// Only the last cell of column A is constant, and column B depends on column A.
+	dates := formatSheet(formatRow(formatFormula("DAY(TODAY())"), formatFormula("A1+1")), formatRow("7"))
+	names := `<definedNames><definedName name="PayDay">Sheet2!$B$1</definedName><definedName name="Rate">Sheet2!$A$2</definedName>` +
+		`<definedName name="Stamp">DAY(NOW())</definedName></definedNames>`
+	for formula, expected := range map[string]string{
+		"Sheet2!A1*10": outdated, "'Sheet2'!$B$1*10": outdated, "SUM(Sheet2!A:A)": outdated, "MAX(Sheet2!1:1)": outdated,
+		"PayDay*10": outdated, "stamp*10": outdated, `INDIRECT("Sheet2!A"&amp;1)`: outdated,
+		"Sheet2!A2*10": "320", "Rate*10": "320", "LEN(A1)": "320",
+	} {
+		sheets := []string{formatTable(formatRow("@", formatFormula(formula))), dates}
+		testWorkbook{sheets: sheets, settings: names, hiddenSheet: 2}.requireReading(t, minorUnits, expected)
+	}
+	shared := formatSheet(formatRow("Recipient", "Amount", "Days"),
+		formatRow("@", `<c><f t="shared" si="0" ref="B2:B3">C2*10</f><v>70</v></c>`, "7"),
+		formatRow("@", `<c><f t="shared" si="0"/><v>320</v></c>`, formatFormula("DAY(TODAY())")))
+	testWorkbook{sheets: []string{shared}}.requireReading(t, minorUnits, outdated)
 }

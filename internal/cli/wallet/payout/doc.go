@@ -7,4 +7,5 @@
 //
 // A local journal caches what the ledger has proved, and no decision about a batch needs it. Keys cannot tell that a row of another
 // batch is meant as the same payment, so a run also stops if an unpaid row resembles a recent payment.
+// A commitment also names the key of the row that its batch sends last, and a later batch starts only once that key has a receipt.
 package payout

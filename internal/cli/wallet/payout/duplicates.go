@@ -30,16 +30,21 @@ type earlierPayment struct {
 
 // duplicateFinder matches the unpaid rows of a journal with earlier payments.
 type duplicateFinder struct {
-	journal       *Journal
-	indexes       []int // Of the unpaid rows.
-	start         protocol.Timestamp
-	fileReference string // What the commitment to the file's rows has.
-	batches       batchHistory
+	journal    *Journal
+	indexes    []int // Of the unpaid rows.
+	start      protocol.Timestamp
+	rowsText   string // Of a commitment to the file's rows.
+	batches    batchHistory
+	rejections []rejection // Those that resemble an unpaid row.
+	// isDisjoint has the names of this host's batches of which no row resembles an unpaid row.
+	isDisjoint map[string]bool
 	// matches has every match key of those rows, with nil until an earlier payment has that key.
 	matches map[Payment]*earlierPayment
 	// references has those of the rows by their recipient and amount, until corrections has their misreadings.
 	references  map[Payment][]string
 	corrections map[Payment]string // The reference of the row that each payment can be a misreading of.
+	// datedRows has the references of those rows by recipient, amount and spreadsheet.NormalizeDate.
+	datedRows   map[Payment]string
 	misreadings spreadsheet.MisreadingDetector
 	// isOwnKey has the keys of the batch's rows up to their next attempts, which another host may have just used. It is built on first use.
 	isOwnKey map[protocol.PaymentKey]bool
@@ -47,11 +52,12 @@ type duplicateFinder struct {
 	isOwnNonce map[uint64]bool
 }
 
-func newDuplicateFinder(journal *Journal, unpaidIndexes []int, start protocol.Timestamp, fileReference string) *duplicateFinder {
+func newDuplicateFinder(journal *Journal, unpaidIndexes []int, start protocol.Timestamp, rowsText string) *duplicateFinder {
 	finder := &duplicateFinder{
-		journal: journal, indexes: unpaidIndexes, start: start, fileReference: fileReference,
-		batches: batchHistory{commitments: map[protocol.PaymentKey]commitment{}, isCancelled: map[protocol.PaymentKey]bool{}},
+		journal: journal, indexes: unpaidIndexes, start: start, rowsText: rowsText,
+		batches: newBatchHistory(), isDisjoint: map[string]bool{},
 		matches: map[Payment]*earlierPayment{}, references: map[Payment][]string{}, corrections: map[Payment]string{},
+		datedRows: map[Payment]string{},
 	}
 	for _, index := range unpaidIndexes {
 		for _, key := range listMatchKeys(journal.states[index].Payment) {
@@ -77,6 +83,9 @@ func (f *duplicateFinder) searchJournals() error {
 			continue
 		}
 		mayMatch, err := journal.catalog.hasAnyFingerprint(journalName, isUnpaidFingerprint)
+		if _, isIndexed := journal.catalog.findLastRun(journalName, eventCommit); isIndexed {
+			f.isDisjoint[getBatchName(journalName)] = !mayMatch
+		}
 		if mayMatch && err == nil {
 			err = f.searchJournal(journalName)
 		}
@@ -129,8 +138,10 @@ func (f *duplicateFinder) addEntry(debit *protocol.Receipt) {
 		return
 	}
 	f.batches.addEntry(debit)
-	isTransfer := debit.Kind == protocol.ReceiptDebit && debit.Operation == protocol.KindTransfer
-	if !isTransfer {
+	if debit.Kind == protocol.ReceiptRejected && debit.Operation == protocol.KindTransfer && f.resemblesUnpaidRow(getPayment(debit)) {
+		f.rejections = append(f.rejections, rejection{getPayment(debit), debit.PaymentKey, debit.Sequence})
+	}
+	if debit.Kind != protocol.ReceiptDebit || debit.Operation != protocol.KindTransfer {
 		return
 	}
 	payment := f.correctReference(getPayment(debit))
@@ -169,6 +180,9 @@ func (f *duplicateFinder) correctReference(payment Payment) Payment {
 		for _, misread := range f.misreadings.ListMisreadings(displayed) {
 			f.corrections[Payment{key.Recipient, key.Amount, misread}] = displayed
 		}
+		if form := spreadsheet.NormalizeDate(displayed); form != "" {
+			f.datedRows[Payment{key.Recipient, key.Amount, form}] = displayed
+		}
 	}
 	f.references[key] = nil
 	for _, misread := range f.misreadings.ListMisreadings(payment.Reference) { // A follow-up file of that version has the misread text.
@@ -176,7 +190,8 @@ func (f *duplicateFinder) correctReference(payment Payment) Payment {
 			return row
 		}
 	}
-	payment.Reference = cmp.Or(f.corrections[payment], payment.Reference)
+	dated := Payment{key.Recipient, key.Amount, spreadsheet.NormalizeDate(payment.Reference)}
+	payment.Reference = cmp.Or(f.corrections[payment], f.datedRows[dated], payment.Reference)
 	return payment
 }
 

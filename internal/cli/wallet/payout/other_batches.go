@@ -24,6 +24,15 @@ type batchHistory struct {
 	commitments     map[protocol.PaymentKey]commitment
 	isCancelled     map[protocol.PaymentKey]bool
 	lastPaymentTime protocol.Timestamp
+	// closings has the receipts of all keys by the batch ID that each would close. The search reads them before their commitments.
+	closings map[[batchIDBytes / 2]byte]closing
+}
+
+func newBatchHistory() batchHistory {
+	return batchHistory{
+		commitments: map[protocol.PaymentKey]commitment{}, isCancelled: map[protocol.PaymentKey]bool{},
+		closings: map[[batchIDBytes / 2]byte]closing{},
+	}
 }
 
 func (h *batchHistory) addEntry(entry *protocol.Receipt) {
@@ -31,6 +40,7 @@ func (h *batchHistory) addEntry(entry *protocol.Receipt) {
 		return
 	}
 	h.account, h.lastPaymentTime = entry.Account, max(h.lastPaymentTime, entry.Time)
+	h.closings[[batchIDBytes / 2]byte(entry.PaymentKey[:])] = closing{entry.Sequence, entry.Kind == protocol.ReceiptDebit}
 	if entry.Kind == protocol.ReceiptCancelled {
 		h.isCancelled[entry.PaymentKey] = true
 	} else if entry.Counterparty == entry.Account && strings.HasPrefix(string(entry.Reference), commitmentPrefix) {
@@ -67,16 +77,19 @@ func (f *duplicateFinder) listEarlierBatches() map[commitment]string {
 	return earlier
 }
 
+// isRowWithdrawn reports whether the batch batchName has cancelled row.
+func (h *batchHistory) isRowWithdrawn(batchName string, row rowID) bool {
+	for attempt := range uint64(maxWithdrawnAttempt) {
+		if h.isCancelled[h.hashKey(row.deriveKey(batchName, attempt))] {
+			return true
+		}
+	}
+	return false
+}
+
 // isWithdrawn reports whether the batch batchName, which has the rows of the file, has cancelled all of them.
 func (f *duplicateFinder) isWithdrawn(batchName string) bool {
-	return !slices.ContainsFunc(f.journal.states, func(state RowState) bool {
-		for attempt := range uint64(maxWithdrawnAttempt) {
-			if f.batches.isCancelled[f.batches.hashKey(state.deriveKey(batchName, attempt))] {
-				return false
-			}
-		}
-		return true
-	})
+	return !slices.ContainsFunc(f.journal.states, func(state RowState) bool { return !f.batches.isRowWithdrawn(batchName, state.rowID) })
 }
 
 // describeEqualBatch fails if an earlier batch has the rows of the file, and can pay any of them.
@@ -87,7 +100,7 @@ func (f *duplicateFinder) describeEqualBatch() error {
 	var first *commitment
 	advice := "Run it again under its name to pay what it has left."
 	for other, name := range f.listEarlierBatches() {
-		if other.reference != f.fileReference || (name != "" && f.isWithdrawn(name)) || (first != nil && first.sequence < other.sequence) {
+		if other.getRowsText() != f.rowsText || (name != "" && f.isWithdrawn(name)) || (first != nil && first.sequence < other.sequence) {
 			continue
 		}
 		if first = &other; name != "" {
@@ -100,18 +113,6 @@ func (f *duplicateFinder) describeEqualBatch() error {
 	return fmt.Errorf("%w all rows of %s, and this run paid nothing: a batch with those rows and another name started at %s.\n"+
 		"%s To pay the rows again, pass --allow-duplicates",
 		ErrDuplicates, f.journal.File.Path, first.time.Time().Format(time.RFC3339), advice)
-}
-
-// isOtherBatchActive reports whether another host's earlier batch may still be sending rows at blockTime. Each such batch adds
-// idleTimeout, so that batches which wait for the same one continue in the order of their commitments.
-func (f *duplicateFinder) isOtherBatchActive(blockTime protocol.Timestamp, idleTimeout time.Duration) bool {
-	var timeout time.Duration
-	for other, name := range f.listEarlierBatches() {
-		if name == "" && blockTime.Time().Sub(other.time.Time()) < maxBatchDuration {
-			timeout += idleTimeout
-		}
-	}
-	return timeout > 0 && blockTime.Time().Sub(f.batches.lastPaymentTime.Time()) < timeout
 }
 
 // listNameVariants returns other spellings under which macOS and Windows open the file fileName.
@@ -154,7 +155,7 @@ func (r *runner) checkNameVariants(ctx context.Context) error {
 		}
 		result, _ := r.payer.LookUpKey(ctx, keys[index]) // Without its receipt, the batch can have any rows.
 		other := result.Receipt
-		if other == nil || (string(other.Reference) == r.fileReference && (own == nil || other.Sequence < own.sequence)) {
+		if other == nil || (newCommitment(other).getRowsText() == r.rowsText && (own == nil || other.Sequence < own.sequence)) {
 			return fmt.Errorf("%w the rows of %s, and this run paid nothing: the batch %q has its name in another letter case or "+
 				"Unicode form.\nTo continue that batch, pass --batch %[3]q. If this is another payout, pass --batch %q",
 				ErrDuplicates, r.journal.File.Path, name, r.journal.batchName)

@@ -150,8 +150,16 @@ func TestPaymentKeysAreStable(t *testing.T) {
 		"payout-44a5ca770c5254e2b98ca4cf8de03eea", "payout-6a4f23086b2301502cc06e584c1536c0",
 		"payout-846ed15c2003794d1e09e5088d5f8b6f", commitmentKey, "payout-fbd7cb36086a54e8e22b7e3701a006c7",
 	}, slices.Sorted(maps.Keys(ledger.keyResults)))
-	require.Equal(t, "payout batch 1e6e41b9740569e24d0e3c8d6a223d7ba1de2daba90757cc",
+	require.Equal(t, "payout batch 1e6e41b9740569e24d0e3c8d6a223d7b 5fce02138be4c90a",
 		string(ledger.keyResults[commitmentKey].Receipt.Reference))
+
+	ledger = newMockLedger()
+	ledger.executePayment(client.Payment{ // The commitment of format version 3.
+		Key: commitmentKey, Recipient: payerAddress, Amount: 1,
+		Reference: []byte("payout batch 1e6e41b9740569e24d0e3c8d6a223d7ba1de2daba90757cc"),
+	}, client.StatusSettled)
+	requireRun(t, vfs.NewMem(), buildFile("copy.csv", "10 rent", "10 rent"), ledger, payout.Options{}, 0, "a batch with those rows")
+	requireRun(t, vfs.NewMem(), buildFile("/any/may.csv", "10 rent", "10 rent"), ledger, payout.Options{}, 2, "")
 }
 
 func TestBalanceMustCoverAmountsAndFees(t *testing.T) {

@@ -52,8 +52,9 @@ type Options struct {
 	IsDryRun        bool          // Ends the run after its checks. It then executes and writes nothing.
 	ProgressTimeout time.Duration // The run ends after this long without a result.
 	DuplicateWindow time.Duration // The age up to which a payment has duplicates, or 0 for DefaultDuplicateWindow.
-	// BatchIdleTimeout is the time without a payment after which another host's recent batch counts as ended. The run waits for that.
+	// BatchIdleTimeout is the time without a payment after which the run stops waiting for an unfinished batch, and is refused.
 	BatchIdleTimeout time.Duration
+	IgnoredBatchIDs  []string // Of unfinished batches that, as the user states, no host is running.
 	// MaxClockError bounds how much older than its call the state from Payer.AwaitBalance can be. A resumed batch waits that long.
 	MaxClockError time.Duration
 	// OnStart is called after the checks, before any transaction can execute.
@@ -80,7 +81,8 @@ type runner struct {
 	journal       *Journal
 	payer         Payer
 	watchdog      *watchdog
-	fileReference string // What the commitment to the file's rows has.
+	rowsText      string // Of a commitment to the file's rows.
+	closingIndex  int    // Of the row that is sent last.
 	feeLimit      uint64
 	blockTime     protocol.Timestamp // Of the balance with which the run started.
 	finder        *duplicateFinder   // Nil unless the run searches for duplicates.
@@ -88,6 +90,8 @@ type runner struct {
 	areKeysSynced bool               // The payer has read its keys since the run last sent rows.
 	events        chan *event        // Has room for every callback, so none blocks.
 	awaitedCount  int                // The number of sent rows without a last result.
+	// isInFlight has the indexes of the sent rows that have neither a debit nor a last result.
+	isInFlight map[int]bool
 }
 
 // Run pays every row of journal that is not yet paid, rejected or withdrawn. A nil error means that it has a last
@@ -97,7 +101,8 @@ func Run(ctx context.Context, journal *Journal, payer Payer, options Options) er
 	defer watchdog.close()
 	watchdog.pause()
 	r := &runner{
-		Options: options, journal: journal, payer: payer, watchdog: watchdog, fileReference: computeCommitmentReference(journal.File.Rows),
+		Options: options, journal: journal, payer: payer, watchdog: watchdog,
+		rowsText: computeCommitmentReference(journal.File.Rows)[:rowsTextBytes], closingIndex: journal.findClosingRow(),
 	}
 	indexes, err := r.startRun(ctx)
 	for pass := 0; pass < maxPasses && len(indexes) > 0 && err == nil && !options.IsDryRun; pass++ {
@@ -198,8 +203,32 @@ func (r *runner) saveStates(indexes []int) error {
 	return r.journal.syncRecords()
 }
 
+// payRows leaves the closing row pending unless every other row has a receipt. It does not wait for their credits before that row.
 func (r *runner) payRows(ctx context.Context, indexes []int) error {
-	r.events = make(chan *event, 2*len(indexes))
+	r.events, r.isInFlight = make(chan *event, 2*len(indexes)), map[int]bool{}
+	closing := &r.journal.states[r.closingIndex]
+	isDeferred := func(index int) bool {
+		return index == r.closingIndex && closing.isOpen() && closing.getOpenAttempt() == 0
+	}
+	otherIndexes := slices.DeleteFunc(slices.Clone(indexes), isDeferred)
+	err := r.sendChunks(ctx, otherIndexes)
+	if err == nil && len(otherIndexes) < len(indexes) {
+		err = r.receiveUntil(ctx, func() bool { return len(r.isInFlight) == 0 })
+		lacksReceipt := func(index int) bool {
+			state := &r.journal.states[index]
+			return state.isOpen() && !state.hasFailed()
+		}
+		if err == nil && !slices.ContainsFunc(otherIndexes, lacksReceipt) {
+			err = r.sendChunks(ctx, []int{r.closingIndex})
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return r.receiveUntil(ctx, func() bool { return r.awaitedCount == 0 })
+}
+
+func (r *runner) sendChunks(ctx context.Context, indexes []int) error {
 	for chunk := range slices.Chunk(indexes, chunkRows) {
 		if err := r.receiveUntil(ctx, func() bool { return len(r.events) == 0 }); err != nil {
 			return err
@@ -211,7 +240,7 @@ func (r *runner) payRows(ctx context.Context, indexes []int) error {
 			return err
 		}
 	}
-	return r.receiveUntil(ctx, func() bool { return r.awaitedCount == 0 })
+	return nil
 }
 
 // recordAttempts durably marks the rows as sent, so that the search for duplicates finds them while they are in flight.
@@ -258,6 +287,11 @@ func (r *runner) sendRows(ctx context.Context, indexes []int) error {
 		})
 	}
 	r.awaitedCount += len(indexes)
+	for _, index := range indexes {
+		if r.journal.states[index].isOpen() {
+			r.isInFlight[index] = true
+		}
+	}
 	return signers.Wait()
 }
 
@@ -284,6 +318,7 @@ func (r *runner) recordEvent(received *event) error {
 	} else if received.result.Status != client.StatusDebited {
 		return nil // The debit is that of another payment, which took an imported nonce. The last result repeats it.
 	}
+	delete(r.isInFlight, received.index)
 	if r.Withdraw && received.result.Receipt == nil {
 		return nil
 	}

@@ -15,7 +15,7 @@ const (
 	// firstRangeEntries and maxRangeEntries bound the entries that one read covers.
 	firstRangeEntries = 1024
 	maxRangeEntries   = 1 << 16
-	// maxBatchDuration is the time after its commitment for which another host's batch is assumed to be running.
+	// maxBatchDuration is the time after its commitment for which a run waits for another batch to finish.
 	maxBatchDuration  = 2 * time.Minute
 	entryPollInterval = 250 * time.Millisecond
 )
@@ -28,7 +28,7 @@ func (r *runner) checkEarlierPayments(ctx context.Context, openIndexes []int, en
 		legacy, err = r.startLegacyCheck(ctx)
 	}
 	if r.watchdog.pause(); err == nil && !r.AllowDuplicates && !r.Withdraw {
-		r.finder = newDuplicateFinder(r.journal, openIndexes, r.computeWindowStart(), r.fileReference)
+		r.finder = newDuplicateFinder(r.journal, openIndexes, r.computeWindowStart(), r.rowsText)
 		err = r.finder.searchJournals()
 	}
 	if err != nil || (legacy == nil && r.finder == nil) {
@@ -56,6 +56,9 @@ func (r *runner) checkEarlierPayments(ctx context.Context, openIndexes []int, en
 	// With AllowDuplicates, the user accepts whatever other batches have paid.
 	if err == nil && readErr != nil && (r.finder != nil || isLegacyBatch || ctx.Err() != nil) {
 		return describeSearchFailure(readErr)
+	}
+	if err == nil && r.finder != nil { // Before the commitment, so that a refused batch does not itself stay unfinished.
+		return r.awaitEarlierBatches(ctx, 0)
 	}
 	return err
 }
@@ -107,24 +110,38 @@ func (r *runner) completeSearch(ctx context.Context, isResumed bool) error {
 	if r.finder == nil {
 		return nil
 	}
-	own := r.journal.commitment
-	err := r.extendSearch(ctx, own.sequence)
-	// A commitment does not reveal its rows, so only its payments show whether a batch with other rows shares some.
-	needsLaterBlock := func(blockTime protocol.Timestamp) bool {
-		return r.finder.isOtherBatchActive(blockTime, r.BatchIdleTimeout) ||
-			(isResumed && blockTime.Time().Sub(r.blockTime.Time()) < r.MaxClockError)
+	if err := r.extendSearch(ctx, r.journal.commitment.sequence); err != nil {
+		return err
 	}
-	for blockTime := r.blockTime; err == nil && needsLaterBlock(blockTime); {
+	if isResumed {
+		return r.awaitEarlierBatches(ctx, r.blockTime.Add(r.MaxClockError))
+	}
+	return r.awaitEarlierBatches(ctx, 0)
+}
+
+// awaitEarlierBatches extends the search until no earlier batch can pay a row of the file, and at least to minBlockTime.
+// Only receipts let it succeed. The timeouts decide when it fails.
+func (r *runner) awaitEarlierBatches(ctx context.Context, minBlockTime protocol.Timestamp) error {
+	for blockTime := r.blockTime; ; {
+		open := r.finder.findOpenBatch(r.IgnoredBatchIDs)
+		if blockTime >= minBlockTime && open == nil {
+			return nil
+		}
+		if blockTime >= minBlockTime && (open.isFinished || blockTime >= open.time.Add(maxBatchDuration) ||
+			blockTime >= r.finder.batches.lastPaymentTime.Add(r.BatchIdleTimeout)) {
+			return open.describeRefusal(r.journal.File.Path)
+		}
 		if r.watchdog.reset(); !failover.Sleep(ctx, entryPollInterval) {
 			return context.Cause(ctx)
 		}
-		balance, balanceErr := r.payer.AwaitBalance(ctx)
-		if balanceErr != nil {
-			return describeSearchFailure(balanceErr)
+		balance, err := r.payer.AwaitBalance(ctx)
+		if err != nil {
+			return describeSearchFailure(err)
 		}
-		blockTime, err = balance.Header.Time, r.extendSearch(ctx, balance.Account.EntryCount)
+		if blockTime, err = balance.Header.Time, r.extendSearch(ctx, balance.Account.EntryCount); err != nil {
+			return err
+		}
 	}
-	return err
 }
 
 // extendSearch searches the entries up to lastSequence that the run has not read yet.

@@ -1,6 +1,8 @@
 package spreadsheet
 
 import (
+	"fmt"
+	"math/bits"
 	"regexp"
 	"slices"
 	"strings"
@@ -67,4 +69,26 @@ func (d *MisreadingDetector) formatValue(code string, cell sheetCell) string {
 	cell.style = d.styles[code]
 	text, _ := d.formatter.formatCell(cell) // After an error, the cell was refused and not misread.
 	return trimCell(text)
+}
+
+// NormalizeDate returns "" unless text has the name of a month. Otherwise the result depends neither on the language of the date nor
+// on the order of its parts, because format version 3 read some dates in another language than the displayed one.
+// A word that names several months in different languages counts as other text.
+func NormalizeDate(text string) string {
+	var months []monthSet
+	var numbers, otherWords []string
+	for _, word := range textPartPattern.FindAllString(strings.ToLower(text), -1) {
+		if wordMonths, isDateWord := getDateWords()[word]; isDateWord && bits.OnesCount16(uint16(wordMonths)) <= 1 {
+			months = append(months, wordMonths)
+		} else if isDigits(word) {
+			numbers = append(numbers, strings.TrimLeft(word, "0"))
+		} else {
+			otherWords = append(otherWords, word)
+		}
+	}
+	if months = slices.DeleteFunc(months, func(set monthSet) bool { return set == 0 }); len(months) == 0 {
+		return ""
+	}
+	slices.Sort(numbers)
+	return fmt.Sprint(months, numbers, otherWords)
 }

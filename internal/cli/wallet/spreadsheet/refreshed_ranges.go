@@ -13,15 +13,15 @@ type formulaRange struct {
 	isOutdated bool
 }
 
-// recordFormulaRange notes the range of formula, the element of cell, if it has one.
-func (s *sheet) recordFormulaRange(formula xml.StartElement, cell sheetCell, hasResult bool) error {
+// recordFormulaRange notes the range of formula, the element of a cell, if it has one.
+func (s *sheet) recordFormulaRange(formula xml.StartElement, hasResult bool) error {
 	kind, cells := getAttribute(formula, "t"), getAttribute(formula, "ref")
 	if (kind != "array" && kind != "dataTable") || cells == "" {
 		return nil
 	}
 	results, err := parseRange(cells)
 	if results.firstLine < results.lastLine || results.firstIndex < results.lastIndex {
-		s.formulaRanges = append(s.formulaRanges, formulaRange{results, s.book.isPending || cell.isVolatile || !hasResult})
+		s.formulaRanges = append(s.formulaRanges, formulaRange{results, s.book.isPending || !hasResult})
 	}
 	return err
 }
@@ -38,7 +38,7 @@ func (s *sheet) checkSheet(fieldIndexes []int) error {
 	}
 	for _, results := range s.formulaRanges {
 		coversColumn := func(index int) bool { return results.containsCell(index, results.lastLine) }
-		if results.isOutdated && slices.ContainsFunc(fieldIndexes, coversColumn) {
+		if (results.isOutdated || s.isVolatile(results.cellRange)) && slices.ContainsFunc(fieldIndexes, coversColumn) {
 			return fmt.Errorf("the range from cell %s: %w", formatCellName(results.firstIndex, results.firstLine), ErrUncalculated)
 		}
 	}

@@ -33,13 +33,11 @@ var cellKinds = map[string]cellKind{
 
 // sheetCell is a cell as the workbook stores it. The zero value is an empty cell.
 type sheetCell struct {
-	value     string // Without its number format. An uncalculated formula has its own text, which starts with "=".
-	style     *cellStyle
-	index     int // Of its column, from 0.
-	kind      cellKind
-	isFormula bool
-	// isVolatile marks a formula that is calculated whenever the workbook opens, such as one with TODAY.
-	isVolatile  bool
+	value       string // Without its number format. An uncalculated formula has its own text, which starts with "=".
+	style       *cellStyle
+	index       int // Of its column, from 0.
+	kind        cellKind
+	isFormula   bool
 	isColumnSum bool
 	mayBeTotal  bool
 	runFonts    *[]fontElement // Of the parts of its text that have their own font. It is a pointer, because few cells have any.
@@ -78,6 +76,7 @@ type sheet struct {
 
 	partName           string
 	formulaRanges      []formulaRange
+	formulas           []formula // Until findVolatileCells, and only if they are not all confirmed anyway.
 	conditionalFormats []*conditionalFormat
 	struckRanges       []cellRange // Those that a conditional format can strike through.
 	appearances        map[*cellStyle]styleAppearance
@@ -183,7 +182,7 @@ func (s *sheet) checkCell(cell sheetCell, line int) error {
 	if s.book.checksDisplay {
 		err = s.checkAppearance(cell, line)
 	}
-	if err == nil && cell.isFormula && (s.book.isPending || cell.isVolatile) {
+	if err == nil && cell.isFormula && (s.book.isPending || s.isVolatile(cellRange{line, line, cell.index, cell.index})) {
 		err = s.checkFormulaResult(cell, line)
 	}
 	return err

@@ -155,7 +155,9 @@ func (s *sheet) decodeCell(decoder *xml.Decoder, element xml.StartElement, lastI
 			formula, err = readText(decoder)
 			s.hasFormulas, cell.isFormula, cell.isColumnSum = true, true, sumsColumn(formula, cell.index)
 			cell.mayBeTotal = mayBeTotal(formula, cell.index)
-			cell.isVolatile = s.book.checksDisplay && volatilePattern.MatchString(formula)
+			if s.book.checksDisplay && !s.book.isPending && formula != "" {
+				s.formulas = append(s.formulas, newCellFormula(strings.ToLower(s.name), child, formula, cell.index, s.lastLine))
+			}
 		case name == "v" && !hasValue:
 			hasValue = true
 			cell.value, err = readText(decoder)
@@ -169,7 +171,7 @@ func (s *sheet) decodeCell(decoder *xml.Decoder, element xml.StartElement, lastI
 		}
 		return err
 	})
-	err = cmp.Or(err, s.recordFormulaRange(formulaElement, cell, cell.value != "" || (hasValue && typeName == "str")))
+	err = cmp.Or(err, s.recordFormulaRange(formulaElement, cell.value != "" || (hasValue && typeName == "str")))
 	var isKnownType bool
 	switch cell.kind, isKnownType = cellKinds[typeName]; {
 	case err != nil:

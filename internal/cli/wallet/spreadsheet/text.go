@@ -31,23 +31,28 @@ var (
 	numericDatePattern = regexp.MustCompile(`^\pL+[.,]? *(\d\d?[./]\d\d?([./](\d{2,4})?)?|\d{1,4}-\d\d?-\d{1,4})( |$)`)
 )
 
-// getDateWords returns the words that dates contain in any language, each with whether it is a month.
-var getDateWords = sync.OnceValue(func() map[string]bool {
-	isMonth := map[string]bool{"am": false, "pm": false, "de": false, "mrz": true}
+// monthSet has one bit for each month, from January.
+type monthSet uint16
+
+// getDateWords returns the words that dates contain in any language, each with the months that it can name.
+var getDateWords = sync.OnceValue(func() map[string]monthSet {
+	months := map[string]monthSet{"am": 0, "pm": 0, "de": 0, "mrz": 1 << 2}
 	for _, locale := range monday.ListLocales() {
 		for _, name := range splitWords(strings.Join(slices.Concat(monday.GetLongDays(locale), monday.GetShortDays(locale)), " ")) {
-			if !isMonth[name] {
-				isMonth[name] = false
+			if months[name] == 0 {
+				months[name] = 0
 			}
 		}
-		for _, name := range splitWords(strings.Join(slices.Concat(monday.GetLongMonths(locale), monday.GetShortMonths(locale)), " ")) {
-			letters := []rune(name)
-			for length := min(minMonthAbbreviation, len(letters)); length <= len(letters); length++ {
-				isMonth[string(letters[:length])] = true
+		for index, text := range slices.Concat(monday.GetLongMonths(locale), monday.GetShortMonths(locale)) {
+			for _, name := range splitWords(text) {
+				letters := []rune(name)
+				for length := min(minMonthAbbreviation, len(letters)); length <= len(letters); length++ {
+					months[string(letters[:length])] |= 1 << (index % 12)
+				}
 			}
 		}
 	}
-	return isMonth
+	return months
 })
 
 func splitWords(text string) []string {
@@ -87,11 +92,11 @@ func IsConvertible(value string) bool {
 		return true
 	}
 	for _, word := range words {
-		isMonth, isDateWord := getDateWords()[word]
+		months, isDateWord := getDateWords()[word]
 		if !isDateWord {
 			return false
 		}
-		hasMonth = hasMonth || isMonth
+		hasMonth = hasMonth || months != 0
 	}
 	return hasMonth || numericDatePattern.MatchString(value)
 }

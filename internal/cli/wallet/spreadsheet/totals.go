@@ -45,9 +45,10 @@ type TotalDetector struct {
 }
 
 type amountRow struct {
-	line    int
-	address protocol.Address
-	amount  uint64
+	line          int
+	address       protocol.Address
+	amount        uint64
+	filledColumns uint64 // One bit for each of the first 64 columns.
 }
 
 // AddRow fails if the amount of row is a formula that adds up its own column.
@@ -65,18 +66,64 @@ func (d *TotalDetector) AddRow(row Row, address protocol.Address, amount uint64)
 			d.labels[len(d.rows)] = formulaLabel
 		}
 	}
-	for _, cell := range row.record.cells {
+	var filledColumns uint64
+	for index, cell := range row.record.cells {
+		if isFilled(cell) {
+			filledColumns |= 1 << index
+		}
 		if label := findTotalLabel(cell); label != "" {
 			d.labels[len(d.rows)] = trimCell(d.labels[len(d.rows)] + " " + label)
 		}
 	}
-	d.rows = append(d.rows, amountRow{row.Line, address, amount})
+	d.rows = append(d.rows, amountRow{row.Line, address, amount, filledColumns})
 	return nil
 }
 
-// CheckRows fails if a row has the label of a total, and is the sum of the rows just above it, of those just below it, or of
-// the other rows with its address. A label that those rows share, such as the name of a payee, marks no total.
+// CheckRows fails if a row can be the total of others.
 func (d *TotalDetector) CheckRows() error {
+	if err := d.checkLabelledRows(); err != nil {
+		return err
+	}
+	return d.checkUnlabelledRows()
+}
+
+// checkUnlabelledRows fails if a row has the address of its neighbor, is the sum of the adjacent rows on that side, and leaves a column
+// empty that all of those fill. Equal amounts are common, so totals of single rows count only if the file consists of several such pairs.
+func (d *TotalDetector) checkUnlabelledRows() error {
+	pairCount := 0
+	for index, row := range d.rows {
+		summedCount := max(d.countSummedRows(index, -1), d.countSummedRows(index, 1))
+		if summedCount == 1 {
+			pairCount++
+		}
+		if summedCount > 1 || (pairCount > 1 && 2*pairCount == len(d.rows)) {
+			return fmt.Errorf("line %d: the row can be a subtotal, because it equals the sum of adjacent rows and leaves a cell empty "+
+				"that they fill; remove its address, or fill in that cell if it is a payment", row.line)
+		}
+	}
+	return nil
+}
+
+// countSummedRows returns the number of rows in the direction step of which the row at index can be an unlabelled total, or 0.
+func (d *TotalDetector) countSummedRows(index, step int) int {
+	row := d.rows[index]
+	remainder, distinguishingColumns := row.amount, ^row.filledColumns
+	for count, next := 1, index+step; next >= 0 && next < len(d.rows); count, next = count+1, next+step {
+		other := d.rows[next]
+		distinguishingColumns &= other.filledColumns
+		if distinguishingColumns == 0 || other.amount > remainder || (count == 1 && other.address != row.address) {
+			break
+		}
+		if remainder -= other.amount; remainder == 0 {
+			return count
+		}
+	}
+	return 0
+}
+
+// checkLabelledRows fails if a row has the label of a total, and is the sum of the rows just above it, of those just below it, or of
+// the other rows with its address. A label that those rows share, such as the name of a payee, marks no total.
+func (d *TotalDetector) checkLabelledRows() error {
 	if len(d.labels) == 0 {
 		return nil
 	}

@@ -27,8 +27,12 @@ type workbookPart struct {
 	Properties struct {
 		IsDate1904 bool `xml:"date1904,attr"`
 	} `xml:"workbookPr"`
-	Calculation calculationElement `xml:"calcPr"`
-	Sheets      []struct {
+	Calculation  calculationElement `xml:"calcPr"`
+	DefinedNames []struct {
+		Name    string `xml:"name,attr"`
+		Formula string `xml:",chardata"`
+	} `xml:"definedNames>definedName"`
+	Sheets []struct {
 		Name           string `xml:"name,attr"`
 		State          string `xml:"state,attr"`
 		RelationshipID string `xml:"id,attr"`
@@ -47,6 +51,7 @@ type workbook struct {
 	calculationTime time.Duration // What counts towards calculationTimeout.
 	isPending       bool          // The stored results of formulas can be outdated.
 	checksDisplay   bool
+	volatileCells   volatileSet
 }
 
 type sharedString struct {
@@ -119,6 +124,9 @@ func (w *workbook) readSheets(sheetName string) (sources []source, err error) {
 		if err == nil && w.checksDisplay && !w.isPending && w.hasPendingSheet(sheets) {
 			w.isPending = true
 			sheets, err = w.decodeSheets(sheetName)
+		}
+		if err == nil {
+			w.volatileCells = w.findVolatileCells(sheets)
 		}
 		return err
 	})

@@ -1,0 +1,113 @@
+package payout
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/protocol"
+)
+
+// maxRejectedOccurrence bounds the identical rows among which that of a rejection is searched.
+const maxRejectedOccurrence = 64
+
+// ErrOpenBatch means that an earlier batch can still pay rows, which may be those of the file.
+var ErrOpenBatch = errors.New("another batch may still pay rows")
+
+// closing is the receipt of a batch's closing key.
+type closing struct {
+	sequence uint64
+	isDebit  bool
+}
+
+// rejection is a rejected transfer. If it is a row of a batch, that batch can pay it with Options.RetryRejected.
+type rejection struct {
+	Payment
+	key      protocol.PaymentKey
+	sequence uint64
+}
+
+// openBatch is an earlier batch that may still pay a row of the file.
+type openBatch struct {
+	commitment
+	name       string // Empty if it is unknown.
+	isFinished bool   // Each of its rows has a receipt, and one that the ledger has rejected resembles a row of the file.
+}
+
+// ValidateBatchID fails unless id has the form of a batch's ID.
+func ValidateBatchID(id string) error {
+	if decoded, err := hex.DecodeString(id); err != nil || len(id) != batchIDBytes || hex.EncodeToString(decoded) != id {
+		return fmt.Errorf("the batch ID is %.40q, expected %d hexadecimal digits in lower case", id, batchIDBytes)
+	}
+	return nil
+}
+
+// findClosing returns the zero value while batch is unfinished. Its ID must be valid.
+func (h *batchHistory) findClosing(batch *commitment) closing {
+	var id [batchIDBytes / 2]byte
+	_, _ = hex.Decode(id[:], []byte(batch.getID()))
+	return h.closings[id]
+}
+
+// isRefusedCopy reports whether an earlier batch has the rows of batch and has not withdrawn them, so that batch is refused.
+func (h *batchHistory) isRefusedCopy(batch *commitment) bool {
+	for _, first := range h.commitments {
+		if first.sequence < batch.sequence && first.getRowsText() == batch.getRowsText() && ValidateBatchID(first.getID()) == nil {
+			if end := h.findClosing(&first); end.isDebit || end.sequence == 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// canRetry reports whether rejected can be a row of the batch batchName that is not withdrawn. batchName is empty if it is unknown.
+func (h *batchHistory) canRetry(batchName string, rejected rejection) bool {
+	if batchName == "" {
+		return !rejected.key.IsZero()
+	}
+	for row := (rowID{Payment: rejected.Payment}); row.occurrence < maxRejectedOccurrence; row.occurrence++ {
+		if h.hashKey(row.deriveKey(batchName, 0)) == rejected.key {
+			return !h.isRowWithdrawn(batchName, row)
+		}
+	}
+	return false
+}
+
+// findOpenBatch returns the newest earlier batch that may still pay a row of the file, or nil. A commitment does not reveal its rows,
+// so only the receipt of its closing key proves that the account's entries have all of them.
+func (f *duplicateFinder) findOpenBatch(ignoredIDs []string) (newest *openBatch) {
+	if f.journal.hasSentPayments() { // The batch was accepted before, and every later one waits for it.
+		return nil
+	}
+	history := &f.batches
+	for other, name := range f.listEarlierBatches() {
+		if id := other.getID(); ValidateBatchID(id) != nil || slices.Contains(ignoredIDs, id) || f.isDisjoint[name] {
+			continue
+		}
+		end := history.findClosing(&other)
+		isOpen := end.sequence == 0 && !history.isRefusedCopy(&other) || slices.ContainsFunc(f.rejections, func(rejected rejection) bool {
+			return other.sequence < rejected.sequence && rejected.sequence <= end.sequence && history.canRetry(name, rejected)
+		})
+		if isOpen && (newest == nil || newest.sequence < other.sequence) {
+			newest = &openBatch{commitment: other, name: name, isFinished: end.sequence != 0}
+		}
+	}
+	return newest
+}
+
+func (b *openBatch) describeRefusal(path string) error {
+	name := "a batch"
+	if b.name != "" {
+		name = fmt.Sprintf("the batch %q", b.name)
+	}
+	state, advice := "has not finished", "Let it finish, run it again, or run it with --withdraw."
+	if b.isFinished {
+		state, advice = "can retry a rejected row that the file repeats", "Run it with --retry-rejected or --withdraw."
+	}
+	return fmt.Errorf("%w of %s, and this run paid nothing: %s that started at %s %s.\n"+
+		"%s If no host is running it, you can instead pass --ignore-batch %s",
+		ErrOpenBatch, path, name, b.time.Time().Format(time.RFC3339), state, advice, b.getID())
+}

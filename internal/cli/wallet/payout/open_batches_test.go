@@ -1,0 +1,90 @@
+package payout_test
+
+import (
+	"context"
+	"regexp"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/cli/wallet/payout"
+)
+
+const unfinishedBatch = "has not finished"
+
+// pausingPayer is a host that pauses before each row.
+type pausingPayer struct{ *mockLedger }
+
+func (p pausingPayer) SubmitPayment(ctx context.Context, payment client.Payment, callbacks client.Callbacks) error {
+	time.Sleep(10 * time.Second)
+	return p.mockLedger.SubmitPayment(ctx, payment, callbacks)
+}
+
+func TestConcurrentFilesPaySharedRowOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batchIdleTimeout = 3 * time.Second
+		ledger, firstErr := newMockLedger(), make(chan error)
+		go func() {
+			firstErr <- runWithPayer(t, buildFile("a", "10 rent", "1 a"), pausingPayer{ledger}, batchIdleTimeout)
+		}()
+		time.Sleep(time.Second)
+		require.ErrorIs(t, runWithPayer(t, buildFile("b", "10 rent", "1 b"), ledger, batchIdleTimeout), payout.ErrOpenBatch)
+		require.NoError(t, <-firstErr)
+		require.Equal(t, map[string]int{"rent": 1, "a": 1}, ledger.paymentCounts)
+		require.NoError(t, runWithPayer(t, buildFile("b", "1 b"), ledger, batchIdleTimeout), "the refused file has left no commitment")
+	})
+}
+
+func TestRowInFlightBlocksDifferentFile(t *testing.T) {
+	for _, reference := range []string{"rent", "power"} {
+		ledger := newMockLedger()
+		scenario := &copyScenario{t: t, ledger: ledger}
+		killed := &faultyPayer{mockLedger: ledger, scenario: scenario, isKilledAt: map[string]bool{reference: true}}
+		require.NoError(t, runWithPayer(t, buildFile("may", "10 rent", "7 power"), killed, 0))
+		require.ErrorIs(t, runWithPayer(t, buildFile("edited", "5 water", "10 "+reference), ledger, 0), payout.ErrOpenBatch)
+		scenario.drainPool()
+		require.Equal(t, 1, ledger.paymentCounts[reference])
+	}
+}
+
+func TestUnfinishedBatchBlocksOtherHostsUntilItEnds(t *testing.T) {
+	for name, endOptions := range map[string]payout.Options{"paid": {}, "withdrawn": {Withdraw: true}} {
+		t.Run(name, func(t *testing.T) {
+			disk, ledger, may := vfs.NewMem(), newMockLedger(), buildFile("may", "1 power", "2 lease")
+			ledger.setStatus(client.StatusUnknown)
+			requireRun(t, disk, may, ledger, payout.Options{}, 0, "")
+			ledger.setStatus(client.StatusSettled)
+			requireRun(t, disk, buildFile("bonus", "5 bonus"), ledger, payout.Options{}, 1, "") // This host knows the rows of may.
+			requireRun(t, disk, buildFile("edited", "2 lease"), ledger, payout.Options{}, 0, `the batch "may" that started`)
+
+			_, err := runPayout(t, vfs.NewMem(), buildFile("rent", "5 rent"), ledger, payout.Options{IsDryRun: true})
+			require.ErrorContains(t, err, unfinishedBatch)
+			id := regexp.MustCompile(`--ignore-batch (\w+)$`).FindStringSubmatch(err.Error())[1]
+			require.NoError(t, payout.ValidateBatchID(id))
+			requireRun(t, vfs.NewMem(), buildFile("rent", "5 rent"), ledger, payout.Options{IgnoredBatchIDs: []string{id}}, 1, "")
+
+			requireRun(t, vfs.NewMem(), buildFile("water", "5 water"), ledger, payout.Options{}, 0, unfinishedBatch)
+			_, err = runPayout(t, vfs.NewMem(), may, ledger, endOptions)
+			require.NoError(t, err)
+			requireRun(t, vfs.NewMem(), buildFile("water", "5 water"), ledger, payout.Options{}, 1, "")
+		})
+	}
+}
+
+func TestRejectedRowMovesToAnotherFileOnlyAfterItsWithdrawal(t *testing.T) {
+	disk, ledger, may := vfs.NewMem(), newMockLedger(), buildFile("may", "10 rent", "99 water")
+	ledger.setStatus(client.StatusRejected)
+	requireRun(t, disk, may, ledger, payout.Options{}, 0, "")
+	ledger.setStatus(client.StatusSettled)
+	requireRun(t, vfs.NewMem(), buildFile("bonus", "5 bonus"), ledger, payout.Options{}, 1, "")
+	for _, host := range []vfs.FS{disk, vfs.NewMem()} {
+		requireRun(t, host, buildFile("retry", "10 rent"), ledger, payout.Options{}, 0, "can retry a rejected row")
+	}
+	requireRun(t, vfs.NewMem(), may, ledger, payout.Options{Withdraw: true}, 0, "")
+	requireRun(t, disk, buildFile("retry", "10 rent"), ledger, payout.Options{}, 1, "")
+	requireRun(t, vfs.NewMem(), buildFile(payout.BuildFollowUpName("may"), "99 water"), ledger, payout.Options{}, 1, "")
+}
