@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"unicode/utf8"
 
@@ -39,6 +40,17 @@ func (a *AccountAction) Code(c *codec.Codec) {
 
 // ChangesSupply reports whether a issues or redeems.
 func (a *AccountAction) ChangesSupply() bool { return a.Kind == ActionIssue || a.Kind == ActionRedeem }
+
+// ComputeRecordAddress returns the address of the account that records the bank reference of an issue or a redemption.
+// No key hashes to it, so nobody can sign for that account.
+func (a *AccountAction) ComputeRecordAddress() Address {
+	var c codec.Codec
+	c.Tag(tagBankRecord)
+	c.String((*string)(&a.Kind), len(ActionUnfreeze))
+	c.String(&a.Reference, MaxReferenceBytes)
+	digest := sha256.Sum256(c.Buffer())
+	return Address{Shard: a.Account.Shard, KeyHash: [20]byte(digest[:20])}
+}
 
 func (a *AccountAction) validate(shard ShardID) error {
 	switch {

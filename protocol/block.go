@@ -15,11 +15,16 @@ type Body struct {
 	Transactions []*Transaction
 	// IsVersion1 marks a block that executes under the rules of protocol version 1. None follows a block of version 2.
 	IsVersion1 bool
+	// IsVersion2 marks a block that executes under the rules of protocol versions 2 and 3. IsVersion1 overrides it.
+	IsVersion2 bool
 }
 
+// PrecedesVersion4 reports whether b executes under the rules of an earlier protocol version, so that no leader may propose it.
+func (b *Body) PrecedesVersion4() bool { return b.IsVersion1 || b.IsVersion2 }
+
 func (b *Body) codePrefix(c *codec.Codec) {
-	if isExtended := c.ExtensibleTag(tagBody, !b.IsVersion1); c.IsDecoding() {
-		b.IsVersion1 = !isExtended
+	if isExtended, isVersion4 := c.TwiceExtensibleTag(tagBody, !b.IsVersion1, !b.PrecedesVersion4()); c.IsDecoding() {
+		b.IsVersion1, b.IsVersion2 = !isExtended, isExtended && !isVersion4
 	}
 	codec.List(c, &b.BatchIDs, MaxBlockBatches, (*Hash).Code)
 	codec.List(c, &b.Slices, MaxBlockSlices, (*Slice).Code)

@@ -13,7 +13,7 @@ const (
 	UnbondingEpochs = 64
 	// MaxRegisteredValidators bounds the members, candidates and unbonding validators of one shard.
 	MaxRegisteredValidators = 4096
-	// MaxFormerNodeKeys bounds Validator.FormerNodeKeys. A node key changes at most once per epoch.
+	// MaxFormerNodeKeys bounds Validator.FormerNodeKeys. A validator with this many cannot change its node key again.
 	MaxFormerNodeKeys = UnbondingEpochs
 	// minReadyPeriod leaves time for a few blocks to include the Ready notices of a short epoch.
 	minReadyPeriod = 2 * time.Second

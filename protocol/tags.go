@@ -11,6 +11,7 @@ var (
 	tagAccountLink = codec.Tag{Domain: "AL", Version: 1}
 	tagAddress     = codec.Tag{Domain: "AD", Version: 1}
 	tagAllocations = codec.Tag{Domain: "GA", Version: 1}
+	tagBankRecord  = codec.Tag{Domain: "BK", Version: 1}
 	tagBody        = codec.Tag{Domain: "BO", Version: 1}
 	tagChannel     = codec.Tag{Domain: "CH", Version: 1}
 	tagDirectory   = codec.Tag{Domain: "DI", Version: 1}

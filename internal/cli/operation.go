@@ -21,7 +21,7 @@ var rejectionCauses = map[protocol.RejectionReason]string{
 	protocol.ReasonNotAdmitted:       "the validator has left, or was removed or ejected, and needs a new admission",
 	protocol.ReasonNotRegistered:     "run 'nalora validator join' first",
 	protocol.ReasonAlreadyMember:     "the validator has joined; 'nalora validator bond' raises its stake",
-	protocol.ReasonKeyInUse:          "another validator has this node key or consensus key",
+	protocol.ReasonKeyInUse:          "another validator has this consensus key, or has or had this node key",
 	protocol.ReasonInvalidKeyProof:   "the key proof is not signed for this owner and network",
 	protocol.ReasonStakeLimit:        "the validator would hold 1/3 of the shard's stake or more",
 	protocol.ReasonInsufficientBond:  "no bond would remain; 'nalora validator leave' unbonds everything",
@@ -38,6 +38,8 @@ var rejectionCauses = map[protocol.RejectionReason]string{
 	protocol.ReasonFrozen:           "the union has frozen the account, so only a quorum or a recovery key can act, and only on its keys",
 	protocol.ReasonFreezingDisabled: "the genesis does not give the union the power to freeze accounts",
 	protocol.ReasonSupplyLimit:      "the shard's totals of issues and redemptions would exceed their limit",
+	protocol.ReasonNodeKeyLimit:     "the validator has changed its node key 64 times; leave, and have a new validator admitted",
+	protocol.ReasonReferenceUsed:    "another resolution of this shard has already booked this --reference",
 }
 
 // announceOperation returns the command's --key, if it has one, or else a new key. It shows the key before anything is signed, so

@@ -190,7 +190,7 @@ func newUnionSubmitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		nextStep := "Admitted validators can join now; everything else takes effect at an epoch boundary."
+		nextStep := "Admitted validators can join now, and exits wait for them; everything else takes effect at an epoch boundary."
 		if action := merged.Action; action != nil {
 			nextStep = fmt.Sprintf("The action %s on %s has taken effect.", action.Kind, action.Account)
 		}

@@ -152,7 +152,7 @@ func explainCanStop(status *validator.Status) string {
 	case status.Role == replica.RoleFollower:
 		return "no: it has not seen a recent block of the current committee"
 	case status.Registration != nil && status.Registration.ComputeTargetStake() == 0:
-		return "no: it leaves at the first epoch boundary at which the remaining members are ready"
+		return "no: it leaves at the first epoch boundary at which the remaining members and every admitted successor are ready"
 	default:
 		return "no: run 'nalora validator leave' first"
 	}

@@ -6,4 +6,4 @@
 
 **Fix.** The example skips a credit whose counterparty is the account. No test runs the example.
 
-**Left open.** Two resolutions with one bank reference both issue: `TestKnownIssueBankReferenceIssuesTwice`.
+The other part of this row is [the bank reference](pay-38-bank-reference.md).

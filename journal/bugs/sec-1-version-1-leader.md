@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `TestProposalOfProtocolVersion1IsRejected`, and the behavior `version_1_blocks`. That behavior rewrites only the message, so its leader executes another block than the members; it does not show the old fault by itself. The reproducer fails at 48128eb and passes now.
+**Tests.** `TestProposalOfAnEarlierProtocolVersionIsRejected`, and the behavior `version_1_blocks`. That behavior rewrites only the message, so its leader executes another block than the members; it does not show the old fault by itself. The reproducer fails at 48128eb and passes now.

@@ -187,7 +187,7 @@ func TestRetentionKeepsWhatChannelsAndWalletsNeed(t *testing.T) {
 func TestCommittedSamplesOpenAndContinueInVersion2(t *testing.T) {
 	for sampleDirectory, isVersion1 := range map[string]bool{"testdata/chain": true, "testdata/chain-version2": false} {
 		reference := newReference(t)
-		reference.IsVersion1 = isVersion1
+		reference.IsVersion1, reference.IsVersion2 = isVersion1, true
 		node := chaintest.NewNode(t, extendReference(reference, 1, 2), chain.Config{Limits: smallLimits})
 		if *shouldUpdateSample && !isVersion1 {
 			node.AdvanceToTip()
@@ -201,7 +201,7 @@ func TestCommittedSamplesOpenAndContinueInVersion2(t *testing.T) {
 		require.EqualValues(t, 7, node.GetHeight())
 		node.RequireHistory()
 
-		reference.IsVersion1 = false
+		reference.IsVersion1, reference.IsVersion2 = false, false
 		extendReference(reference, 1, 2)
 		node.AdvanceToTip()
 		require.NoError(t, node.Sync())

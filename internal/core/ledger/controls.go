@@ -117,7 +117,15 @@ func (e *execution) applyResolution(transaction *protocol.Transaction, debit *pr
 			return reason
 		}
 	}
+	recordsReference := action != nil && action.ChangesSupply() && !e.result.Block.Body.PrecedesVersion4()
+	// The repeat of an executed resolution is rejected for its nonce, so ReasonReferenceUsed always names another resolution.
+	if recordsReference && e.staking.GetRegistry().UnionNonces.CanUse(resolution.Nonce) && e.isReferenceUsed(action) {
+		return protocol.ReasonReferenceUsed
+	}
 	reason := e.staking.ApplyResolution(&resolution, e.version.Header.Time)
+	if reason == protocol.ReasonNone && recordsReference {
+		e.accounts.modifyControls(e.accounts.findOrCreateAccount(new(action.ComputeRecordAddress()))).OrderCount = 1
+	}
 	switch {
 	case reason != protocol.ReasonNone || action == nil:
 	case action.Kind == protocol.ActionRedeem:
@@ -126,6 +134,13 @@ func (e *execution) applyResolution(transaction *protocol.Transaction, debit *pr
 		e.followUp = func() { e.applyAction(action, resolution.Nonce, transaction.ID) }
 	}
 	return reason
+}
+
+// isReferenceUsed reads the order count of the action's record, which only applyResolution can raise. The account's
+// existence would not do, because any transfer creates it.
+func (e *execution) isReferenceUsed(action *protocol.AccountAction) bool {
+	controls := e.accounts.readAccountKeys(action.ComputeRecordAddress()).Controls
+	return controls != nil && controls.OrderCount > 0
 }
 
 func (e *execution) checkAction(action *protocol.AccountAction) protocol.RejectionReason {

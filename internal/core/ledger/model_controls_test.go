@@ -99,6 +99,10 @@ func (m *model) findRejection(content *protocol.TransactionContent, fee uint64) 
 			return protocol.ReasonSupplyLimit
 		case slices.ContainsFunc(m.resolutions, func(executed *protocol.Resolution) bool { return executed.Nonce == payload.Nonce }):
 			return protocol.ReasonResolutionNonce
+		case payload.Action.ChangesSupply() && slices.ContainsFunc(m.resolutions, func(executed *protocol.Resolution) bool {
+			return executed.Action.Kind == payload.Action.Kind && executed.Action.Reference == payload.Action.Reference
+		}):
+			return protocol.ReasonReferenceUsed
 		case !isApproved(payload.Approvals, m.genesis.Union):
 			return protocol.ReasonNotApproved
 		}
@@ -145,6 +149,10 @@ func (m *model) executeOperation(transaction *protocol.Transaction, receipt prot
 	if resolution, isResolution := decoded.(*protocol.Resolution); isResolution && transaction.Kind == protocol.KindRedeem {
 		receipt.Counterparty, receipt.Reference = m.unionAccount, []byte(resolution.Action.Reference)
 	}
+	if resolution, isResolution := decoded.(*protocol.Resolution); isResolution && resolution.Action.ChangesSupply() {
+		m.createAccount(resolution.Action.ComputeRecordAddress())
+		m.writeControls(resolution.Action.ComputeRecordAddress(), protocol.Controls{OrderCount: 1})
+	}
 	m.appendReceipt(receipt)
 	sender, controls := m.findAccount(transaction.Sender), m.readControls(transaction.Sender)
 	switch payload := decoded.(type) {
@@ -187,7 +195,7 @@ func (m *model) executeAction(resolution *protocol.Resolution, transactionID pro
 }
 
 func (m *modelMachine) drawResolution(t *rapid.T, kind protocol.ActionKind, account protocol.Address) protocol.Operation {
-	action := &protocol.AccountAction{Kind: kind, Account: account, Reference: "bank"}
+	action := &protocol.AccountAction{Kind: kind, Account: account, Reference: rapid.StringMatching("bank [0-7]").Draw(t, "reference")}
 	if action.ChangesSupply() {
 		action.Amount = rapid.SampledFrom([]uint64{1, 25, 1000}).Draw(t, "amount")
 	}
@@ -302,7 +310,8 @@ func TestControlsMatchTheNaiveModel(t *testing.T) {
 	const maxRoundCount = 30
 	outcomeCounts, roundCount := map[string]int{}, 0
 	for _, outcome := range []string{
-		"issued", "redeemed", "frozen", "unfrozen", "daily_limit", "order_nonce", "not_approved", outcomeKeysAfterSpending,
+		"issued", "redeemed", "frozen", "unfrozen", "daily_limit", "order_nonce", "not_approved", "reference_used",
+		outcomeKeysAfterSpending,
 		ledger.ErrQuorumRequired.Error(), ledger.ErrDailyLimit.Error(), ledger.ErrFrozen.Error(),
 	} {
 		// Every round must match the model. Further rounds only add cases until the rare outcomes have occurred.

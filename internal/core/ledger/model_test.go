@@ -281,6 +281,7 @@ func (m *model) computeTree() protocol.Tree {
 			continue
 		}
 		blinded := protocol.AccountLink{AddressHash: cmp.Or(addressHash, headHash), NextHash: m.blinds[index]}
+		blinded.NextHash[16] = 1 // The record of a bank reference has no receipt, so its blind is zero.
 		leaves = append(leaves, protocol.HashChildren(protocol.HashValue(&blinded), accountHashes[index]),
 			protocol.HashChildren(protocol.HashValue(&link), protocol.Hash{}))
 	}

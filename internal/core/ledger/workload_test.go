@@ -68,16 +68,16 @@ func newWorkload(options workloadOptions) *workload {
 	return w
 }
 
-// makeBody returns the next block, decoded from one buffer.
+// makeBody returns the next block, decoded from one buffer. It is of version 2, for which the expected headers were recorded.
 func (w *workload) makeBody(t require.TestingT) *protocol.Body {
-	body := protocol.Body{Transactions: w.makeTransfers(0, w.blockSize, w.crossShardShare)}
+	body := protocol.Body{Transactions: w.makeTransfers(0, w.blockSize, w.crossShardShare), IsVersion2: true}
 	if creditCount := int(w.crossShardShare * float64(w.blockSize)); creditCount > 0 {
 		if w.source == nil {
 			w.source = w.network.NewState(t, 1)
 			w.source.OmitReceipts()
 		}
 		blockTime := w.source.Head().Header.Time.Add(time.Millisecond)
-		result, err := w.source.Execute(blockTime, &protocol.Body{Transactions: w.makeTransfers(1, creditCount, 1)})
+		result, err := w.source.Execute(blockTime, &protocol.Body{Transactions: w.makeTransfers(1, creditCount, 1), IsVersion2: true})
 		require.NoError(t, err)
 		w.source.Commit()
 		channel := result.Version.BuildChannelTable().ProveChannel(0)

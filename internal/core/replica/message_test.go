@@ -31,8 +31,9 @@ func FuzzNoticeMessage(f *testing.F) {
 	codectest.Fuzz(f, &noticeMessage{Notice: protocol.Notice{Ready: &protocol.Ready{}}})
 }
 
-func TestProposalOfProtocolVersion1IsRejected(t *testing.T) {
-	encoded := codec.Encode(&Proposal{Time: 1, Body: protocol.Body{IsVersion1: true}})
-	_, err := new(application).decodeProposal(encoded)
-	require.ErrorContains(t, err, "protocol version 1")
+func TestProposalOfAnEarlierProtocolVersionIsRejected(t *testing.T) {
+	for _, body := range []protocol.Body{{IsVersion1: true}, {IsVersion2: true}} {
+		_, err := new(application).decodeProposal(codec.Encode(&Proposal{Time: 1, Body: body}))
+		require.ErrorContains(t, err, "expected version 4")
+	}
 }

@@ -18,6 +18,8 @@ type Chain struct {
 	Results []*ledger.Result // By height. At height 0 only Version is set.
 	// IsVersion1 makes the next blocks execute under the rules of protocol version 1.
 	IsVersion1 bool
+	// IsVersion2 makes the next blocks execute under the rules of protocol versions 2 and 3.
+	IsVersion2 bool
 
 	t require.TestingT
 	// nonces holds the highest nonce that SignTransfer or SignOperation gave to each sender.
@@ -88,7 +90,7 @@ func (c *Chain) SignOperation(sender Account, operation protocol.Operation) *pro
 
 // AppendBlockAt executes and commits a block with blockTime.
 func (c *Chain) AppendBlockAt(blockTime protocol.Timestamp, candidates protocol.Body) *ledger.Result {
-	candidates.IsVersion1 = c.IsVersion1
+	candidates.IsVersion1, candidates.IsVersion2 = c.IsVersion1, c.IsVersion2
 	result, err := c.State.Execute(blockTime, &candidates)
 	require.NoError(c.t, err)
 	c.State.Commit()

@@ -31,7 +31,7 @@ func (t *Transition) CloseEpoch(origin, blockTime protocol.Timestamp, isVersion1
 	}}
 	document := &committee.Document
 
-	stakes := selectStakes(registry.Validators)
+	stakes := selectStakes(registry.Validators, !t.precedesVersion4)
 	if hasReadyQuorum(registry.Validators, stakes, registry.TargetVersion) {
 		document.ProtocolVersion = registry.TargetVersion
 	}

@@ -10,29 +10,38 @@ import (
 
 func TestDeferralRules(t *testing.T) {
 	initial := []uint64{20, 15, 13, 13, 13, 13, 13}
+	unchanged := map[int]uint64{0: 20, 1: 15, 2: 13, 3: 13, 4: 13, 5: 13, 6: 13}
+	replaced := map[int]uint64{0: 20, 3: 13, 5: 13, 6: 13, 7: 15, 8: 13, 9: 13}
 	// Candidates 7, 8 and 9 replace the members 1, 2 and 4.
 	for name, test := range map[string]struct {
 		readyIndexes []int
 		expected     map[int]uint64
+		isVersion2   bool
 	}{
-		"everyone is ready": {
-			[]int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, map[int]uint64{0: 20, 3: 13, 5: 13, 6: 13, 7: 15, 8: 13, 9: 13},
+		"everyone is ready":    {[]int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, replaced, false},
+		"the leavers are down": {[]int{0, 3, 5, 6, 7, 8, 9}, replaced, false},
+		"one candidate died":   {[]int{0, 1, 2, 3, 4, 5, 6, 7, 9}, map[int]uint64{0: 20, 3: 13, 4: 13, 5: 13, 6: 13, 7: 15, 9: 13}, false},
+		"one died with a leaver": {
+			[]int{0, 1, 3, 4, 5, 6, 7, 9}, map[int]uint64{0: 20, 3: 13, 4: 13, 5: 13, 6: 13, 7: 15, 9: 13}, false,
 		},
-		"the leavers are down":        {[]int{0, 3, 5, 6, 7, 8, 9}, map[int]uint64{0: 20, 3: 13, 5: 13, 6: 13, 7: 15, 8: 13, 9: 13}},
-		"one candidate died":          {[]int{0, 1, 2, 3, 4, 5, 6, 7, 9}, map[int]uint64{0: 20, 3: 13, 5: 13, 6: 13, 7: 15, 9: 13}},
-		"all candidates died":         {[]int{0, 1, 2, 3, 4, 5, 6}, map[int]uint64{0: 20, 3: 13, 4: 13, 5: 13, 6: 13}},
-		"nobody is ready":             {nil, map[int]uint64{0: 20, 1: 15, 2: 13, 3: 13, 4: 13, 5: 13, 6: 13}},
-		"the quorum needs one leaver": {[]int{1, 2, 3, 4, 5, 6}, map[int]uint64{0: 20, 3: 13, 4: 13, 5: 13, 6: 13}},
-		"joins apply without exits":   {[]int{3, 7}, map[int]uint64{0: 20, 1: 15, 2: 13, 3: 13, 4: 13, 5: 13, 6: 13, 7: 15}},
+		"all candidates died":       {[]int{0, 1, 2, 3, 4, 5, 6}, unchanged, false},
+		"a leaver is down as well":  {[]int{0, 2, 3, 4, 5, 6}, unchanged, false},
+		"nobody is ready":           {nil, unchanged, false},
+		"joins apply without exits": {[]int{3, 7}, map[int]uint64{0: 20, 1: 15, 2: 13, 3: 13, 4: 13, 5: 13, 6: 13, 7: 15}, false},
+
+		"version 3: one candidate died":          {[]int{0, 1, 2, 3, 4, 5, 6, 7, 9}, map[int]uint64{0: 20, 3: 13, 5: 13, 6: 13, 7: 15, 9: 13}, true},
+		"version 3: all candidates died":         {[]int{0, 1, 2, 3, 4, 5, 6}, map[int]uint64{0: 20, 3: 13, 4: 13, 5: 13, 6: 13}, true},
+		"version 3: the quorum needs one leaver": {[]int{1, 2, 3, 4, 5, 6}, map[int]uint64{0: 20, 3: 13, 4: 13, 5: 13, 6: 13}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, initial...)
+			f.IsVersion2 = test.isVersion2
 			f.AppendTransactions(f.SignReplacement(1, 2, 4)...)
 			require.Len(t, f.State.Head().Registry.ListCandidates(), 3)
 			require.Equal(t, test.expected, f.closeEpoch(test.readyIndexes...))
 			// Whatever was deferred completes at the next boundary.
 			f.CloseEpoch(f.SignAllReady()...)
-			require.Equal(t, map[int]uint64{0: 20, 3: 13, 5: 13, 6: 13, 7: 15, 8: 13, 9: 13}, f.closeEpoch())
+			require.Equal(t, replaced, f.closeEpoch())
 		})
 	}
 }
@@ -49,6 +58,24 @@ func TestExitWaitsForItsReplacementUntilTheCandidateIsRemoved(t *testing.T) {
 	require.Equal(t, map[int]uint64{0: 10, 1: 10, 2: 10, 3: 10}, f.closeEpoch(0, 1, 2, 3))
 	f.applyOperation(f.approveResolution(protocol.ResolutionContent{Removals: f.State.Head().Registry.ListCandidates()}))
 	require.Equal(t, map[int]uint64{0: 10, 1: 10, 2: 10}, f.closeEpoch(0, 1, 2, 3))
+}
+
+// Two of seven members may be faulty, and would hold a third once a member has left without its successor.
+func TestExitWaitsForASuccessorThatIsOnlyAdmitted(t *testing.T) {
+	f := newFixture(t, 10, 10, 10, 10, 10, 10, 10)
+	f.applyOperation(f.approveAdmission(7))
+	f.applyOperation(f.approveResolution(protocol.ResolutionContent{Removals: []protocol.PublicKey{f.getNodeKey(0)}}))
+	require.Contains(t, f.closeEpoch(0, 1, 2, 3, 4, 5, 6), 0)
+	f.applyOperation(protocol.NewRegisterOperation(f.proveKeys(7, 7), 8))
+	require.Contains(t, f.closeEpoch(0, 1, 2, 3, 4, 5, 6), 0)
+	require.Equal(t, map[int]uint64{1: 10, 2: 10, 3: 10, 4: 10, 5: 10, 6: 10, 7: 8}, f.closeEpoch(0, 1, 2, 3, 4, 5, 6, 7))
+}
+
+func TestUnreadyIncreaseHoldsBackNoExit(t *testing.T) {
+	f := newFixture(t, 10, 10, 10, 10, 10, 10, 10)
+	f.applyOperation(protocol.NewBondOperation(f.getNodeKey(1), 10))
+	f.applyOperation(protocol.NewLeaveOperation(f.getNodeKey(0)))
+	require.NotContains(t, f.closeEpoch(0, 2, 3, 4, 5, 6), 0)
 }
 
 func TestLastMemberCannotLeave(t *testing.T) {

@@ -112,6 +112,9 @@ func (t *Transition) changeKeys(validator *protocol.Validator, proof *protocol.K
 	if reason := t.checkKeyProof(validator, proof); reason != protocol.ReasonNone {
 		return reason
 	}
+	if proof.NodeKey != validator.NodeKey && len(validator.FormerNodeKeys) >= protocol.MaxFormerNodeKeys && !t.precedesVersion4 {
+		return protocol.ReasonNodeKeyLimit // A signed removal may name the oldest former key.
+	}
 	validator = t.modifyValidator(validator)
 	validator.PendingNodeKey = protocol.PublicKey{}
 	validator.PendingConsensusKey = proof.ConsensusKey
@@ -135,7 +138,7 @@ func (t *Transition) ApplyResolution(resolution *protocol.Resolution, blockTime 
 		return protocol.ReasonVersionDowngrade
 	}
 	registry := copyRegistry(t.registry)
-	if reason := changeAdmissions(registry, &resolution.ResolutionContent); reason != protocol.ReasonNone {
+	if reason := t.changeAdmissions(registry, &resolution.ResolutionContent); reason != protocol.ReasonNone {
 		return reason
 	}
 	if resolution.Parameters != nil {
@@ -174,17 +177,24 @@ func findByAnyNodeKey(registry *protocol.Registry, nodeKey protocol.PublicKey) *
 	return nil
 }
 
-func changeAdmissions(registry *protocol.Registry, resolution *protocol.ResolutionContent) protocol.RejectionReason {
+func (t *Transition) changeAdmissions(registry *protocol.Registry, resolution *protocol.ResolutionContent) protocol.RejectionReason {
 	for _, nodeKey := range resolution.Removals {
 		validator := findByAnyNodeKey(registry, nodeKey)
 		if validator == nil {
 			return protocol.ReasonUnknownValidator
 		}
 		revokeAdmission(validator)
+		// Earlier versions admitted former node keys, so one key can name several validators.
+		for index := range registry.Validators {
+			if other := &registry.Validators[index]; !t.precedesVersion4 && slices.Contains(other.FormerNodeKeys, nodeKey) {
+				revokeAdmission(other)
+			}
+		}
 	}
 	for _, admission := range resolution.Admissions {
 		switch validator := registry.FindValidator(admission.NodeKey); {
-		case validator != nil && validator.Owner != admission.Owner:
+		case validator != nil && validator.Owner != admission.Owner,
+			validator == nil && !t.precedesVersion4 && findByAnyNodeKey(registry, admission.NodeKey) != nil:
 			return protocol.ReasonKeyInUse
 		case validator != nil:
 			validator.IsAdmitted = true

@@ -61,6 +61,16 @@ func (f *fixture) checkBoundary(t *rapid.T) {
 			require.Less(t, 3*stake, f.getDocument().SumStake())
 		}
 	}
+	var currentStake, intendedStake uint64
+	for _, validator := range previous.Validators {
+		if !validator.IsEjected {
+			currentStake += validator.Stake
+		}
+		if intendedStake += validator.ComputeTargetStake(); validator.Stake > 0 {
+			intendedStake -= validator.ComputeTargetStake() - min(validator.Stake, validator.ComputeTargetStake())
+		}
+	}
+	require.GreaterOrEqual(t, f.getDocument().SumStake(), min(currentStake, intendedStake), "an exit preceded its successor")
 	require.Contains(t, []uint64{0, f.getDocument().SumStake()}, survivorStake, "an ejected validator stayed")
 	if hasDecrease {
 		require.Greater(t, 3*readyStake, 2*f.getDocument().SumStake())

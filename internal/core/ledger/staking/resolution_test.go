@@ -138,8 +138,66 @@ func TestRemovalAppliesAfterTheValidatorHasChangedItsNodeKey(t *testing.T) {
 	require.Equal(t, map[int]uint64{1: 10, 2: 10, 3: 10, 4: 10}, f.closeEpoch(1, 2, 3, 4))
 }
 
-func TestFormerNodeKeysAreBounded(t *testing.T) {
+func TestAdmissionOfAFormerNodeKeyIsRejected(t *testing.T) {
+	f := newFixture(t, 10, 10, 10, 10, 10)
+	removal := f.approveResolution(protocol.ResolutionContent{Nonce: 2, Removals: []protocol.PublicKey{f.getNodeKey(0)}})
+	f.changeNodeKey(0, 7)
+	f.requireReason(protocol.ReasonKeyInUse, f.approveAdmission(0))
+	f.applyOperation(removal)
+	require.NotContains(t, f.closeEpoch(1, 2, 3, 4), 0)
+}
+
+func TestRemovalAppliesToAFormerNodeKeyThatVersion3Admitted(t *testing.T) {
+	f := newFixture(t, 10, 10, 10, 10, 10)
+	f.IsVersion2 = true
+	f.changeNodeKey(0, 7)
+	f.applyOperation(f.approveAdmission(0))
+	f.IsVersion2 = false
+	f.applyOperation(f.approveResolution(protocol.ResolutionContent{Removals: []protocol.PublicKey{f.getNodeKey(0)}}))
+	require.NotContains(t, f.closeEpoch(1, 2, 3, 4), 0)
+	require.Nil(t, f.getValidator(0))
+}
+
+func TestNodeKeyChangesEndBeforeAFormerKeyIsForgotten(t *testing.T) {
+	f := newFixture(t, 10, 10, 10, 10, 10)
+	removal := f.approveResolution(protocol.ResolutionContent{Removals: []protocol.PublicKey{f.getNodeKey(0)}})
+	f.changeNodeKey(0, 10)
+	const lastIndex = 9 + protocol.MaxFormerNodeKeys
+	for index := 10; index < lastIndex; index++ {
+		f.changeNodeKey(index, index+1)
+	}
+	f.requireReason(protocol.ReasonNodeKeyLimit, protocol.NewChangeValidatorKeysOperation(f.getNodeKey(lastIndex), f.proveKeys(7, 7)))
+	f.applyOperation(protocol.NewChangeValidatorKeysOperation(f.getNodeKey(lastIndex), f.proveKeys(lastIndex, 7)))
+	f.applyOperation(removal)
+	require.NotContains(t, f.closeEpoch(1, 2, 3, 4), 0)
+}
+
+func TestBankReferenceIsBookedOnce(t *testing.T) {
 	f := newFixture(t)
+	submitAction := func(kind protocol.ActionKind, accountIndex int, reference string) string {
+		action := protocol.AccountAction{Kind: kind, Account: f.GetAccount(accountIndex).Address, Amount: 1000, Reference: reference}
+		result := f.AppendTransactions(f.SignOperation(f.owner, f.approveResolution(protocol.ResolutionContent{Action: &action})))
+		return result.Receipts[0].Reason.String()
+	}
+	// A transfer to the record's address does not use the reference.
+	recordAddress := (&protocol.AccountAction{Kind: protocol.ActionIssue, Reference: "SEPA-7802"}).ComputeRecordAddress()
+	require.Empty(t, f.AppendTransactions(f.SignTransfer(f.owner, recordAddress, 1)).Skipped)
+
+	require.Equal(t, "none", submitAction(protocol.ActionIssue, 0, "SEPA-7802"))
+	require.Equal(t, "reference_used", submitAction(protocol.ActionIssue, 0, "SEPA-7802"))
+	require.Equal(t, "reference_used", submitAction(protocol.ActionIssue, 1, "SEPA-7802"))
+	require.Equal(t, "none", submitAction(protocol.ActionIssue, 0, "SEPA-7803"))
+	require.Equal(t, "none", submitAction(protocol.ActionRedeem, 0, "SEPA-7802"))
+	require.Equal(t, "reference_used", submitAction(protocol.ActionRedeem, 0, "SEPA-7802"))
+	require.Equal(t, f.Network.Genesis.Shards[0].Supply+1000, f.State.SumHoldings())
+
+	f.IsVersion2 = true
+	require.Equal(t, "none", submitAction(protocol.ActionIssue, 0, "SEPA-7802"), "blocks of version 3 must replay")
+}
+
+func TestBlocksOfVersion3ForgetTheOldestNodeKey(t *testing.T) {
+	f := newFixture(t)
+	f.IsVersion2 = true
 	f.changeNodeKey(0, 10)
 	for index := 10; index < 10+protocol.MaxFormerNodeKeys; index++ {
 		f.changeNodeKey(index, index+1)

@@ -14,11 +14,16 @@ type selection struct {
 	validators []protocol.Validator
 	isDeferred []bool // The validator's join or increase would give it 1/3 of the stake or more.
 	stakes     []uint64
+	// awaitsSuccessors makes exits and decreases respect computeMinimumTotal.
+	awaitsSuccessors bool
 }
 
 // selectStakes returns the next stake of each validator, after the deferral rules.
-func selectStakes(validators []protocol.Validator) []uint64 {
-	s := selection{validators: validators, isDeferred: make([]bool, len(validators)), stakes: make([]uint64, len(validators))}
+func selectStakes(validators []protocol.Validator, awaitsSuccessors bool) []uint64 {
+	s := selection{
+		validators: validators, isDeferred: make([]bool, len(validators)), stakes: make([]uint64, len(validators)),
+		awaitsSuccessors: awaitsSuccessors,
+	}
 	// Each repetition defers one more validator, so there are at most len(validators).
 	for {
 		s.applyIncreases()
@@ -71,14 +76,46 @@ func (s *selection) applyIncreases() {
 	}
 }
 
-// applyDecreases applies exits and decreases while ready members keep a quorum. Those of unready
-// members only raise the ready share, so they go first and together. While the shard has a candidate, a
-// ready member also stays if its exit would let one member stall the shard: it waits for its replacement.
-func (s *selection) applyDecreases() {
-	previousStakes := slices.Clone(s.stakes)
+// computeMinimumTotal returns the smaller of the current total stake and the total after all exits, decreases and joins.
+// A faulty member's share of it is no higher than in the current committee or in the intended one. It counts no unready
+// increase, with which any member could hold back every exit, and no join that waits for an exit from a full committee.
+func (s *selection) computeMinimumTotal() uint64 {
+	if !s.awaitsSuccessors {
+		return 0
+	}
+	var currentTotal, intendedTotal uint64
+	hasUnregistered := false
 	for index := range s.validators {
-		if s.validators[index].ReadyVersion == 0 {
-			s.stakes[index] = min(s.stakes[index], s.validators[index].ComputeTargetStake())
+		validator := &s.validators[index]
+		if validator.IsEjected {
+			continue
+		}
+		currentTotal += validator.Stake
+		if target := validator.ComputeTargetStake(); validator.Stake == 0 && (validator.ReadyVersion == 0 || s.isDeferred[index]) {
+			intendedTotal += target
+			hasUnregistered = hasUnregistered || (validator.IsAdmitted && target == 0)
+		} else {
+			intendedTotal += min(s.stakes[index], target)
+		}
+	}
+	if hasUnregistered {
+		return currentTotal // The stake of an admitted validator is unknown until it registers.
+	}
+	return min(currentTotal, intendedTotal)
+}
+
+// applyDecreases applies exits and decreases while ready members keep a quorum and the committee its minimum total. Those
+// of unready members only raise the ready share, so they go first. While the shard has a candidate, a ready member
+// also stays if its exit would let one member stall the shard: it waits for its replacement.
+func (s *selection) applyDecreases() {
+	previousStakes, minimumTotal := slices.Clone(s.stakes), s.computeMinimumTotal()
+	canDecrease := func(index int) bool {
+		stake, target := s.stakes[index], s.validators[index].ComputeTargetStake()
+		return target < stake && sumStakes(s.stakes)-(stake-target) >= minimumTotal
+	}
+	for index := range s.validators {
+		if s.validators[index].ReadyVersion == 0 && canDecrease(index) {
+			s.stakes[index] = s.validators[index].ComputeTargetStake()
 		}
 	}
 	if !hasReadyQuorum(s.validators, s.stakes, firstProtocolVersion) {
@@ -87,8 +124,8 @@ func (s *selection) applyDecreases() {
 	}
 	hasCandidate := slices.ContainsFunc(s.validators, func(validator protocol.Validator) bool { return validator.IsCandidate() })
 	for index := range s.validators {
-		if stake, target := s.stakes[index], s.validators[index].ComputeTargetStake(); target < stake {
-			s.stakes[index] = target
+		if stake := s.stakes[index]; canDecrease(index) {
+			s.stakes[index] = s.validators[index].ComputeTargetStake()
 			if !hasReadyQuorum(s.validators, s.stakes, firstProtocolVersion) || (hasCandidate && s.isConcentrated()) {
 				s.stakes[index] = stake
 			}
