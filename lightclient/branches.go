@@ -44,6 +44,8 @@ func findPageEnd(mode protocol.ChainMode, firstEpoch, targetEpoch uint64) uint64
 func (s *shardState) fetchPage(
 	ctx context.Context, source *Gateway, mode protocol.ChainMode, trusted *protocol.StakeDocument, lastEpoch uint64,
 ) (*page, error) {
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
 	chain, err := source.Provider.FetchChain(ctx, mode, trusted.Epoch, lastEpoch)
 	if err != nil {
 		return nil, fmt.Errorf("fetch the chain from epoch %d to %d: %w", trusted.Epoch, lastEpoch, err)
@@ -70,8 +72,8 @@ func (s *shardState) recordPage(gateway *Gateway, proved *page) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, other := range s.provedPages {
-		if proved.chain != nil && other.chain != nil && proved.trusted.Epoch == other.trusted.Epoch &&
-			proved.document.Epoch == other.document.Epoch && !proved.isSameEnd(other) {
+		if proved.chain != nil && other.chain != nil && proved.document.Epoch == other.document.Epoch && !proved.isSameEnd(other) &&
+			protocol.HashValue(proved.trusted) == protocol.HashValue(other.trusted) {
 			s.haltOnConflict(&Evidence{Trusted: *proved.trusted, First: Branch{Chain: other.chain}, Second: Branch{Chain: proved.chain}})
 			return
 		}
@@ -97,13 +99,13 @@ func (s *shardState) isProvedClosed(epoch uint64) bool {
 //
 // A retired committee can sign a false closing header that names the true next document, and no link exposes
 // that. So the header is trusted only if isClosingUndisputed, and if no gateway has proved a later epoch.
-func (s *shardState) trustPage(ctx context.Context, source *Gateway, candidate *page, isClosingUndisputed bool) error {
+func (s *shardState) trustPage(ctx context.Context, source *Gateway, trustedEpoch uint64, candidate *page, isClosingUndisputed bool) error {
 	linked := map[protocol.Hash]bool{candidate.hashEnd(): true}
 	for {
 		s.mutex.Lock()
 		unlinked := maps.Clone(s.provedPages)
 		maps.DeleteFunc(unlinked, func(_ *Gateway, proved *page) bool {
-			return linked[proved.hashEnd()] || proved.document.Epoch <= candidate.trusted.Epoch
+			return linked[proved.hashEnd()] || proved.document.Epoch <= trustedEpoch
 		})
 		if len(unlinked) == 0 {
 			defer s.mutex.Unlock()
@@ -144,12 +146,31 @@ func (s *shardState) linkPages(ctx context.Context, source *Gateway, candidate *
 	return cmp.Or(s.checkHalted(), err)
 }
 
-// requestProof records the page that fetchProof obtains from gateway within timeout. A nil page proves nothing new.
-func (s *shardState) requestProof(gateway *Gateway, timeout time.Duration, fetchProof func(context.Context) (*page, error)) {
+// requestProof records and returns the page that fetchProof obtains from gateway within timeout. A nil page proves nothing new.
+func (s *shardState) requestProof(gateway *Gateway, timeout time.Duration, fetchProof func(context.Context) (*page, error)) *page {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	if proved, err := fetchProof(ctx); err == nil && proved != nil {
-		s.recordPage(gateway, proved)
+	proved, err := fetchProof(ctx)
+	if err != nil || proved == nil {
+		return nil
+	}
+	s.recordPage(gateway, proved)
+	return proved
+}
+
+// requestOwnPages records the pages of fetchOwnPage up to lastEpoch, for as long as each arrives within timeout.
+func (s *shardState) requestOwnPages(
+	witness *Gateway, timeout time.Duration, trusted *protocol.StakeDocument, lastEpoch uint64, hasLastEpoch bool,
+) {
+	for trusted.Epoch < lastEpoch {
+		pageEnd := findPageEnd(protocol.ChainHops, trusted.Epoch, lastEpoch)
+		proved := s.requestProof(witness, timeout, func(ctx context.Context) (*page, error) {
+			return s.fetchOwnPage(ctx, witness, trusted, pageEnd, hasLastEpoch)
+		})
+		if proved == nil || proved.document.Epoch < pageEnd {
+			return
+		}
+		trusted = proved.document
 	}
 }
 

@@ -2,16 +2,20 @@ package lightclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/nalora/nalora/protocol"
 )
 
-// pageTimeout bounds the download and the confirmation of one page of a chain.
+// pageTimeout bounds the download of one page of a chain.
 const pageTimeout = 20 * time.Second
 
-// catchUp is the verification of one page from one gateway, which concurrent responses of that gateway
+// errPageUnconfirmed means that witnesses have not confirmed a page before the last one.
+var errPageUnconfirmed = errors.New("the page is not confirmed")
+
+// catchUp is the verification of one or more pages from one gateway, which concurrent responses of that gateway
 // share. Gateways do not share one, so that a false claim by one delays no other.
 type catchUp struct {
 	done chan struct{}
@@ -29,8 +33,7 @@ func (s *shardState) awaitEpoch(ctx context.Context, source *Gateway, epoch uint
 		}
 		if source.catchUp == nil {
 			source.catchUp = &catchUp{done: make(chan struct{})}
-			lastEpoch := findPageEnd(s.config.Mode, checkpoint.Document.Epoch, epoch)
-			go s.runCatchUp(source, &checkpoint.Document, lastEpoch, epochChanged)
+			go s.runCatchUp(source, &checkpoint.Document, epoch, epochChanged)
 		}
 		running := source.catchUp
 		s.mutex.Unlock()
@@ -46,9 +49,10 @@ func (s *shardState) awaitEpoch(ctx context.Context, source *Gateway, epoch uint
 	}
 }
 
-// runCatchUp outlives the request that started it, and ends early if another gateway is faster.
-func (s *shardState) runCatchUp(source *Gateway, trusted *protocol.StakeDocument, lastEpoch uint64, epochChanged <-chan struct{}) {
-	ctx, cancel := context.WithTimeout(context.Background(), pageTimeout)
+// runCatchUp outlives the request that started it, and ends early if another gateway is faster. It advances by one page if
+// witnesses confirm that page at once. Otherwise it has them confirm targetEpoch, which gateways of other shards know too.
+func (s *shardState) runCatchUp(source *Gateway, trusted *protocol.StakeDocument, targetEpoch uint64, epochChanged <-chan struct{}) {
+	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go func() {
 		select {
@@ -57,7 +61,11 @@ func (s *shardState) runCatchUp(source *Gateway, trusted *protocol.StakeDocument
 			cancel()
 		}
 	}()
-	err := s.advancePage(ctx, source, trusted, lastEpoch)
+	pageEnd := findPageEnd(s.config.Mode, trusted.Epoch, targetEpoch)
+	err := s.advancePage(ctx, source, trusted, pageEnd, pageEnd < targetEpoch)
+	if errors.Is(err, errPageUnconfirmed) {
+		err = s.advancePage(ctx, source, trusted, targetEpoch, false)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.getCheckpoint().Document.Epoch == trusted.Epoch {
@@ -67,17 +75,19 @@ func (s *shardState) runCatchUp(source *Gateway, trusted *protocol.StakeDocument
 	source.catchUp = nil
 }
 
-// advancePage fetches the chain and asks the witnesses in the same round trip.
-func (s *shardState) advancePage(ctx context.Context, source *Gateway, trusted *protocol.StakeDocument, lastEpoch uint64) error {
+// advancePage fetches the chain and asks the witnesses in the same round trip. Only with isOptional can it return errPageUnconfirmed.
+func (s *shardState) advancePage(
+	ctx context.Context, source *Gateway, trusted *protocol.StakeDocument, lastEpoch uint64, isOptional bool,
+) error {
 	witnessCtx, cancelWitnesses := context.WithCancel(ctx)
 	defer cancelWitnesses()
 	asking := s.newWitnessQuery(source, trusted, lastEpoch-1)
-	asking.claimKnown = make(chan struct{})
+	asking.claimKnown, asking.isOptional = make(chan struct{}), isOptional
 	witnessDone := make(chan error, 1)
 	go func() { witnessDone <- asking.gatherWitnesses(witnessCtx) }()
 
 	startedAt := time.Now()
-	candidate, err := s.fetchPage(ctx, source, s.config.Mode, trusted, lastEpoch)
+	candidate, err := s.followChain(ctx, source, s.config.Mode, &page{document: trusted}, lastEpoch)
 	if err != nil {
 		cancelWitnesses()
 		close(asking.claimKnown)
@@ -88,10 +98,14 @@ func (s *shardState) advancePage(ctx context.Context, source *Gateway, trusted *
 	s.recordPage(source, candidate)
 	asking.closingHash, asking.claimDelay = new(protocol.HashValue(candidate.closing)), time.Since(startedAt)
 	close(asking.claimKnown)
-	if err := <-witnessDone; err != nil {
+	err = <-witnessDone
+	if isOptional && (errors.Is(err, ErrUnconfirmed) || (err == nil && asking.hasSilentWitness.Load() && asking.isUnbonded())) {
+		return errPageUnconfirmed
+	}
+	if err != nil {
 		return err
 	}
-	return s.trustPage(ctx, source, candidate, !asking.isClosingDisputed.Load())
+	return s.trustPage(ctx, source, trusted.Epoch, candidate, !asking.isClosingDisputed.Load())
 }
 
 // proveClosing makes header the Closing of a checkpoint that has none, because its document came from another shard. That header is

@@ -21,6 +21,8 @@ const (
 	// proofTimeout is the time for a witness that does not confirm to prove its own history. A waking client adds
 	// the time that the source's chain took, which measures its own link.
 	proofTimeout = 3 * time.Second
+	// unbondedReachTimeout replaces Config.HedgeDelay as the time that a witness gets once the trusted committee has no bond to lose.
+	unbondedReachTimeout = 5 * time.Second
 	// maxForeignWitnesses bounds the gateways of other shards that replace unavailable witnesses.
 	maxForeignWitnesses = 6
 )
@@ -36,6 +38,8 @@ type witnessQuery struct {
 	isOnTime bool
 	// isSettled means that the client trusts a later epoch, so a witness that names another hash is not asked for a proof.
 	isSettled bool
+	// isOptional means that the confirmation of a later epoch can replace this one, so no slow witness is awaited.
+	isOptional bool
 	// claimKnown is closed once closingHash is valid. It is nil if the source claims that epoch is open.
 	claimKnown  chan struct{}
 	closingHash *protocol.Hash // Nil if the source failed to prove a closing header.
@@ -43,7 +47,8 @@ type witnessQuery struct {
 
 	// isClosingDisputed is set if a witness that cannot prove closing headers names another one.
 	isClosingDisputed atomic.Bool
-	examined          sync.Map // The keys are of type examination.
+	hasSilentWitness  atomic.Bool // A witness that was asked has not responded in time.
+	examined          sync.Map    // The keys are of type examination.
 	examinations      sync.WaitGroup
 }
 
@@ -87,8 +92,12 @@ func (q *witnessQuery) gatherListedWitnesses(ctx context.Context, gateways []*Ga
 		return failover.Sleep(ctx, delay)
 	}
 	go func() {
-		awaitClaim(ctx, witnessTimeout)
-		cancel(fmt.Errorf("too few responses within %s", witnessTimeout))
+		timeout := witnessTimeout
+		if q.isOptional && awaitClaim(ctx, 0) {
+			timeout = 2*q.shard.config.HedgeDelay + q.claimDelay
+		}
+		awaitClaim(ctx, timeout)
+		cancel(fmt.Errorf("too few responses within %s", timeout))
 	}()
 	operators := []string{q.source.Operator}
 	witnesses, reachedCount := q.listWitnesses(gateways)
@@ -143,8 +152,29 @@ func (q *witnessQuery) listWitnesses(gateways []*Gateway) (witnesses []*Gateway,
 			foreign = append(foreign, gateway)
 		}
 	}
-	foreign = failover.OrderEndpoints(foreign)[:min(len(foreign), maxForeignWitnesses)]
-	return slices.Concat(witnesses, failover.OrderEndpoints(local), foreign), len(witnesses)
+	// Operators take turns, so that the gateways of one do not fill the list.
+	foreign = failover.OrderEndpoints(foreign)
+	gatewayCounts, ranks := map[string]int{}, map[*Gateway]int{}
+	for _, gateway := range foreign {
+		ranks[gateway] = gatewayCounts[gateway.Operator]
+		gatewayCounts[gateway.Operator]++
+	}
+	slices.SortStableFunc(foreign, func(first, second *Gateway) int { return ranks[first] - ranks[second] })
+	return slices.Concat(witnesses, failover.OrderEndpoints(local), foreign[:min(len(foreign), maxForeignWitnesses)]), len(witnesses)
+}
+
+// isUnbonded reports whether the bonds of the trusted committee may have been returned, judging by the epochs of the genesis.
+func (q *witnessQuery) isUnbonded() bool {
+	overdueMicros := protocol.NewTimestamp(q.shard.config.Now()) - q.trusted.EndsAt
+	return overdueMicros/protocol.UnbondingEpochs >= protocol.Timestamp(q.shard.config.Genesis.Parameters.EpochDurationMicros)
+}
+
+// getReachTimeout returns the time after which a witness that has not responded counts as unreachable.
+func (q *witnessQuery) getReachTimeout() time.Duration {
+	if q.isOptional || !q.isUnbonded() {
+		return q.shard.config.HedgeDelay
+	}
+	return max(q.shard.config.HedgeDelay, unbondedReachTimeout)
 }
 
 // isClaimed waits for the source's claim, and reports whether hash equals it. A nil hash says that the epoch is open.
@@ -157,17 +187,20 @@ func (q *witnessQuery) isClaimed(hash *protocol.Hash) bool {
 }
 
 // askWitness returns the witness's closing hash, or nil if it confirms that the epoch is open. Unless the query is
-// on time, the request lasts Config.HedgeDelay even if ctx ends, so that fast Byzantine gateways cannot cut an honest witness off.
+// on time, the request lasts getReachTimeout even if ctx ends, so that fast Byzantine gateways cannot cut an honest witness off.
 func (q *witnessQuery) askWitness(ctx context.Context, witness *Gateway) (*protocol.Hash, error) {
 	requestCtx := ctx
 	if !q.isOnTime {
 		var cancel context.CancelFunc
-		requestCtx, cancel = extendContext(ctx, q.shard.config.HedgeDelay)
+		requestCtx, cancel = extendContext(ctx, q.getReachTimeout())
 		defer cancel()
 	}
 	hash, err := q.fetchClosingHash(requestCtx, witness)
 	if errors.Is(err, ErrEpochOpen) && witness.Shard == q.shard.id && q.claimKnown == nil {
 		err = nil
+	}
+	if err != nil && requestCtx.Err() != nil {
+		q.hasSilentWitness.Store(true)
 	}
 	// Without a hash, a witness can know of a newer document only if the trusted committee may have retired.
 	isInformed := err == nil || (!q.isOnTime && requestCtx.Err() == nil && failover.FindRetryAfter(err) == 0)
@@ -228,11 +261,14 @@ func (q *witnessQuery) examineWitness(witness *Gateway, hasHash bool) {
 	if _, isRepeated := q.examined.LoadOrStore(examination{witness, hasHash}, nil); isRepeated {
 		return
 	}
-	fetchProof := func(ctx context.Context) (*page, error) {
+	requestProof := func(timeout time.Duration) {
 		if witness.Shard == q.shard.id {
-			return q.shard.fetchOwnPage(ctx, witness, q.trusted, q.epoch+1, hasHash)
+			q.shard.requestOwnPages(witness, timeout, q.trusted, q.epoch+1, hasHash)
+			return
 		}
-		return q.shard.fetchRecordedPage(ctx, witness, q.trusted)
+		q.shard.requestProof(witness, timeout, func(ctx context.Context) (*page, error) {
+			return q.shard.fetchRecordedPage(ctx, witness, q.trusted)
+		})
 	}
 	switch {
 	case q.isSettled:
@@ -241,12 +277,12 @@ func (q *witnessQuery) examineWitness(witness *Gateway, hasHash bool) {
 		if hasHash && witness.Shard != q.shard.id {
 			q.isClosingDisputed.Store(true)
 		}
-		q.shard.requestProof(witness, proofTimeout+q.claimDelay, fetchProof)
+		requestProof(max(proofTimeout, q.getReachTimeout()) + q.claimDelay)
 	case witness.Shard != q.shard.id:
 	case witness.hasConflicted.Swap(true):
-		go q.shard.requestProof(witness, proofTimeout, fetchProof)
+		go requestProof(proofTimeout)
 	default:
-		q.shard.requestProof(witness, proofTimeout, fetchProof)
+		requestProof(proofTimeout)
 	}
 }
 

@@ -117,6 +117,9 @@ type GatewayList struct {
 	UnionChanges []ApprovedDecision `json:"union_changes"`
 	Current      ApprovedDecision   `json:"current"`
 	Gateways     Gateways           `json:"gateways"`
+	// RetiredURLs are those that only the previous list has. Wallets still ask them, so they must get this list too.
+	// They are neither signed nor encoded.
+	RetiredURLs []string `json:"retired_urls,omitempty"`
 }
 
 // NewGatewayList returns the unapproved successor of previous, which is nil for a network's first list. nextUnion can be nil.

@@ -28,7 +28,6 @@ import (
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/config/configfile"
-	"github.com/nalora/nalora/internal/gateway/gatewaylist"
 	"github.com/nalora/nalora/internal/node/validator"
 	"github.com/nalora/nalora/internal/testnet/knownissue"
 	"github.com/nalora/nalora/lightclient"
@@ -196,20 +195,4 @@ func TestKnownIssueLargeViewsRoundInJSON(t *testing.T) {
 	reencoded, err := json.Marshal(decoded["notarized_view"])
 	require.NoError(t, err)
 	assert.Contains(knownissue.ExpectFailure(t), string(reencoded), fmt.Sprint(status.NotarizedView))
-}
-
-func TestKnownIssueRetiredGatewaysMissTheirList(t *testing.T) {
-	user := newTerminal(t)
-	network, err := client.LoadNetwork(user.startDevnet("--shards", "1", "--gateways", "6").Network)
-	require.NoError(t, err)
-	edited := client.NetworkFile{Genesis: "net/genesis.json", Gateways: network.Gateways[3:]}
-	require.NoError(t, configfile.EncodeFile(user.joinPath("edited.toml"), edited))
-	user.runCommand("union", "propose-gateways", "2.json", "--previous", "net/gateways.json", "--network", "edited.toml")
-	for _, keyPath := range []string{"net/union-0.key", "net/union-1.key"} {
-		user.runCommand("union", "approve-gateways", "2.json", "--key", keyPath, "--genesis", edited.Genesis)
-	}
-	user.runCommand("union", "publish-gateways", "2.json", "--network", "edited.toml")
-	served, err := gatewaylist.FetchList(t.Context(), network.Gateways[0].URL, network.ID, 0)
-	require.NoError(t, err)
-	assert.EqualValues(knownissue.ExpectFailure(t), 2, served.GetSequence())
 }

@@ -52,6 +52,9 @@ func printGatewayList(command *cobra.Command, list *protocol.GatewayList, union 
 	for _, gateway := range list.Gateways {
 		fmt.Fprintf(&text, "\n  shard %d: %+q, operated by %+q", gateway.Shard, gateway.URL, gateway.Operator)
 	}
+	for _, url := range list.RetiredURLs {
+		fmt.Fprintf(&text, "\n  retired, which no approval signs: %+q", url)
+	}
 	if next := decision.NextUnion; next != nil {
 		fmt.Fprintf(&text, "\n  later lists need %d of the keys %v", next.Threshold, next.Keys)
 	}
@@ -68,17 +71,28 @@ func saveGatewayList(command *cobra.Command, path string, list *protocol.Gateway
 	return printGatewayList(command, list, union)
 }
 
-// checkWitnessCount refuses gateways with which no wallet of network could confirm an epoch.
+// checkWitnessCount refuses gateways with which no wallet of network could confirm an epoch, now or after one has failed.
 func checkWitnessCount(network *client.Network) error {
 	operators := map[string]bool{}
 	for _, gateway := range network.Gateways {
 		operators[gateway.Operator] = true
 	}
-	if witnessCount := cmp.Or(network.Witnesses, lightclient.DefaultWitnesses); len(operators) <= witnessCount {
+	witnessCount := max(0, cmp.Or(network.Witnesses, lightclient.DefaultWitnesses))
+	if len(operators) <= witnessCount {
 		return fmt.Errorf("the gateways have %s, and wallets need a source and %d witnesses",
 			formatCount(len(operators), "operator"), witnessCount)
 	}
-	return nil
+	return gatewaylist.CheckRedundancy(network.Gateways, witnessCount)
+}
+
+// listOtherURLs returns the URLs of gateways that excluded does not have.
+func listOtherURLs(gateways, excluded []protocol.Gateway) (urls []string) {
+	for _, gateway := range gateways {
+		if !slices.ContainsFunc(excluded, func(other protocol.Gateway) bool { return other.URL == gateway.URL }) {
+			urls = append(urls, gateway.URL)
+		}
+	}
+	return urls
 }
 
 func newProposeGatewaysCommand() *cobra.Command {
@@ -115,6 +129,9 @@ func newProposeGatewaysCommand() *cobra.Command {
 			}
 		}
 		list := protocol.NewGatewayList(network.ID, previous, network.Gateways, nil)
+		if previous != nil {
+			list.RetiredURLs = listOtherURLs(previous.Gateways, list.Gateways)
+		}
 		if flags.Changed("union-key") {
 			list.Current.Decision.NextUnion = &nextUnion
 		}
@@ -190,8 +207,8 @@ func mergeGatewayLists(paths []string, network *client.Network) (merged *protoco
 func newPublishGatewaysCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "publish-gateways FILE...", Short: "Send a gateway list to the gateways", Args: cobra.MinimumNArgs(1),
-		Long: "It merges the approvals of all copies into the first FILE, and sends the list to its own gateways " +
-			"and to those of --network. It fails if a gateway in the list does not confirm it. Repeating it is safe.",
+		Long: "It merges the approvals of all copies into the first FILE, and sends the list to its own gateways, to those that it " +
+			"retires and to those of --network. It fails if a gateway in the list does not confirm it. Repeating it is safe.",
 	}
 	var networkFile networkFlags
 	networkFile.addNetworkFlag(command)
@@ -207,12 +224,8 @@ func newPublishGatewaysCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		var urls []string
-		for _, gateway := range slices.Concat(list.Gateways, network.Gateways) {
-			if !slices.Contains(urls, gateway.URL) {
-				urls = append(urls, gateway.URL)
-			}
-		}
+		otherURLs := slices.Concat(listOtherURLs(network.Gateways, list.Gateways), list.RetiredURLs)
+		urls := slices.Concat(listOtherURLs(list.Gateways, nil), slices.Compact(slices.Sorted(slices.Values(otherURLs))))
 		failures := make([]error, len(urls))
 		var requests sync.WaitGroup
 		for index, url := range urls {

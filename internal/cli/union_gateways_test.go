@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -70,4 +71,27 @@ func TestWalletFollowsTheUnionsGatewayLists(t *testing.T) {
 	require.NoError(t, started.command.Wait())
 	s.startDevnet()
 	require.Contains(t, s.runCommand("union", "show-gateways", "net/gateways.json", "--genesis", genesisPath), "Gateway list 3")
+}
+
+func TestRetiredGatewaysGetTheListThatRetiresThem(t *testing.T) {
+	t.Parallel()
+	user := newTerminal(t)
+	network, err := client.LoadNetwork(user.startDevnet("--shards", "1", "--validators", "1", "--gateways", "6").Network)
+	require.NoError(t, err)
+	edited := client.NetworkFile{Genesis: "net/genesis.json", Gateways: network.Gateways[3:]}
+	require.NoError(t, configfile.EncodeFile(user.joinPath("edited.toml"), edited))
+	user.runCommand("union", "propose-gateways", "2.json", "--previous", "net/gateways.json", "--network", "edited.toml")
+	for _, keyPath := range []string{"net/union-0.key", "net/union-1.key"} {
+		user.runCommand("union", "approve-gateways", "2.json", "--key", keyPath, "--genesis", edited.Genesis)
+	}
+	user.runCommand("union", "publish-gateways", "2.json", "--network", "edited.toml")
+	served, err := gatewaylist.FetchList(t.Context(), network.Gateways[0].URL, network.ID, 0)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, served.GetSequence())
+
+	for index := range edited.Gateways {
+		edited.Gateways[index].URL = fmt.Sprintf("https://gateway-%d.invalid", index)
+	}
+	require.NoError(t, configfile.EncodeFile(user.joinPath("three.toml"), edited))
+	user.requireFailure("add an operator", "union", "propose-gateways", "3.json", "--previous", "2.json", "--network", "three.toml")
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/internal/gateway/gatewaylist"
 	"github.com/nalora/nalora/internal/node"
 	"github.com/nalora/nalora/internal/storage/store"
 )
@@ -37,10 +38,10 @@ func newLatencyObserver(registerer prometheus.Registerer) func(time.Duration) {
 }
 
 // newRole returns the gateway as its node runs it. certificates is nil without TLS.
-func newRole(loop *component, certificates *certificateStore) node.Role {
+func newRole(loop *component, certificates *certificateStore, lists *gatewaylist.Holder) node.Role {
 	return node.Role{
 		Name: "gateway", Component: loop, Directory: loop.directory, GetStorageHealth: loop.data.getHealth, Receipts: loop.data.receipts,
-		ListConditions: func(now time.Time) []health.Condition { return listConditions(now, loop, certificates) },
+		ListConditions: func(now time.Time) []health.Condition { return listConditions(now, loop, certificates, lists) },
 		BuildStatus: func(_ time.Time, summary *health.Summary) any {
 			header := &loop.data.chain.GetCommitted().Header
 			return adminStatus{
@@ -52,7 +53,9 @@ func newRole(loop *component, certificates *certificateStore) node.Role {
 	}
 }
 
-func listConditions(now time.Time, loop *component, certificates *certificateStore) (conditions []health.Condition) {
+func listConditions(
+	now time.Time, loop *component, certificates *certificateStore, lists *gatewaylist.Holder,
+) (conditions []health.Condition) {
 	conditions = loop.checker.ListConditions()
 	blocks := loop.data.chain
 	height := blocks.GetCommitted().Header.Height
@@ -66,6 +69,9 @@ func listConditions(now time.Time, loop *component, certificates *certificateSto
 	firstHeight := max(blocks.GetFirstHeight(), loop.data.receipts.FindUnavailableHeight())
 	if missingHeight := loop.data.receipts.FindMissingHeight(firstHeight); missingHeight <= height && blocks.IsHistoryComplete() {
 		conditions = append(conditions, health.CodeHistoryMissing.NewCondition("receipts of height %d are missing", missingHeight))
+	}
+	if err := lists.CheckRedundancy(); err != nil {
+		conditions = append(conditions, health.CodeTooFewGateways.NewCondition("%v", err))
 	}
 	if certificates != nil {
 		conditions = append(conditions, certificates.listConditions(now)...)

@@ -84,6 +84,8 @@ var (
 var (
 	CodeCatchingUp = defineCode("catching_up", SeverityUnready, "the gateway has not reached the shard's newest block since its start",
 		"Wait while its height grows.")
+	CodeTooFewGateways = defineCode("too_few_gateways", SeverityWarning, "the failure of one gateway would stop clients' results",
+		"Have the union publish a gateway list with the gateway or the operator that the details ask for.")
 	CodeCertificateExpiring = defineCode("certificate_expiring", SeverityWarning, "the TLS certificate expires soon",
 		"Renew the files of gateway.tls_certificate and gateway.tls_key. They are loaded without a restart.")
 	CodeCertificateInvalid = defineCode("certificate_invalid", SeverityError, "the TLS certificate has expired or is not yet valid",

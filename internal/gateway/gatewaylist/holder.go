@@ -3,6 +3,7 @@
 package gatewaylist
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,7 @@ import (
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/internal/storage/atomicfile"
+	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -116,6 +118,15 @@ func (h *Holder) acceptList(list *protocol.GatewayList) error {
 	}
 	h.isSaved = true
 	return nil
+}
+
+// CheckRedundancy applies the function of that name to the gateways that clients use: those of the list, or else of the network file.
+func (h *Holder) CheckRedundancy() error {
+	network, gateways := h.config.Network, protocol.Gateways(h.config.Network.Gateways)
+	if list := h.current.Load().list; list != nil {
+		gateways = list.Gateways
+	}
+	return CheckRedundancy(gateways, max(0, cmp.Or(network.Witnesses, lightclient.DefaultWitnesses)))
 }
 
 // RegisterHandlers adds the GET and the POST of protocol.GatewayListPath to mux.

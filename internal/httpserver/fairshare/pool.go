@@ -104,6 +104,22 @@ func (l *Lease) Resize(size int64) bool {
 	return true
 }
 
+// SetSource charges the lease to source from now on.
+func (l *Lease) SetSource(source Source) {
+	l.pool.mutex.Lock()
+	defer l.pool.mutex.Unlock()
+	if l.holder == nil {
+		l.source = source
+		return
+	}
+	size := l.size
+	l.unlink()
+	l.setSize(0)
+	l.source, l.holder = source, l.pool.findHolder(source)
+	l.link()
+	l.setSize(size)
+}
+
 // SetIdle records whether the lease waits for its client.
 func (l *Lease) SetIdle(isIdle bool) {
 	l.pool.mutex.Lock()

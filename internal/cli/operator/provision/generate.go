@@ -11,6 +11,7 @@ import (
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/internal/config/genesis"
+	"github.com/nalora/nalora/internal/gateway/gatewaylist"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -148,6 +149,9 @@ func (g *generator) addGateways() error {
 		if !hasGateway[shard] {
 			return fmt.Errorf("shard %d has no gateway", shard)
 		}
+	}
+	if err := gatewaylist.CheckRedundancy(g.gateways, countWitnesses(g.gateways)); err != nil {
+		return err
 	}
 	return configfile.EncodeFile(filepath.Join(g.directory, ClientConfigFileName), NewClientConfig(g.gateways))
 }

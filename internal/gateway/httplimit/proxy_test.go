@@ -1,5 +1,3 @@
-//go:build external
-
 package httplimit
 
 import (
@@ -7,16 +5,13 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"testing"
-	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/testnet/knownissue"
 )
 
-func TestKnownIssueProxiedAddressHoldsAllConnections(t *testing.T) {
+func TestAddressesBehindAProxyShareItsConnections(t *testing.T) {
 	const maxConnections = 16
 	limiter := newLimiter(t, 0)
 	limiter.config.ProxyNetworks = []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}
@@ -42,5 +37,7 @@ func TestKnownIssueProxiedAddressHoldsAllConnections(t *testing.T) {
 	for range maxConnections {
 		require.NoError(t, forwardFeed("192.0.2.1"))
 	}
-	assert.Eventually(knownissue.ExpectFailure(t), func() bool { return forwardFeed("198.51.100.1") == nil }, 10*time.Second, time.Second)
+	for range maxConnections / 2 {
+		require.NoError(t, forwardFeed("198.51.100.1"))
+	}
 }

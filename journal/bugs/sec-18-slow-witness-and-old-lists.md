@@ -1,0 +1,17 @@
+# SEC-18: A fork outran a slow witness, and gateway lists outlive their keys
+
+**Found by** reading, in [witness-rule.md](../witness-rule.md), and shown by two expected failures.
+
+**The slow witness.** A client cannot tell a slow gateway from a frozen one. Any finite wait lets a slower honest witness be overruled, and an infinite one lets one gateway stop every
+wallet. So no complete fix exists. The wait is now 5 s where the risk is: the checkpoint's committee has no bond left. A page before the last is not trusted while a witness is silent,
+so the longer wait is spent once. A wait of 10 s was rejected, because each new wallet would take that long for as long as one gateway is frozen.
+
+A client that is on time waits less, and that is safe within the fault model: its committee has not retired, and it accepts that committee's headers without any witness.
+
+**Cost.** With a frozen or unreachable gateway among its witnesses, a new wallet or one that slept for 64 epochs waits 5 s instead of 1.5 s. A refused connection costs nothing.
+
+**Test.** `TestSlowWitnessRefutesAForkOfAnUnbondedCommittee`. `TestKnownIssueForkOutrunsSlowWitness` now has a round trip of 6 s.
+
+**Lists: open.** An expiry would stop every wallet when the union misses a renewal, and does not help against leaked keys, which can sign any date. A client could compare a list's union
+with the shard's registry, but the gateways of a false list would withhold that proof or, with leaked validator keys, forge it. What remains to try is at the gateways: an honest one could
+refuse a new list from keys that its registry has retired. `TestKnownIssueRetiredUnionSignsGatewayList` shows the fault.
