@@ -20,7 +20,7 @@ func newAddress(shard protocol.ShardID, keyByte byte) protocol.Address {
 	return protocol.NewAddress(shard, protocol.PublicKey{keyByte})
 }
 
-// ceremony is a network of one shard whose two validators and one gateway made their own keys.
+// ceremony is a network of one shard whose two validators and one gateway made their own keys. A second gateway has none yet.
 type ceremony struct {
 	directory              string
 	inventory, allocations string
@@ -45,6 +45,8 @@ func newCeremony(t *testing.T) *ceremony {
 		require.NoError(t, err)
 		c.inventory += entry + fmt.Sprintf("name = '%s'\nidentity = '%[1]s/identity.toml'\n", name)
 	}
+	c.inventory += "[[gateway]]\nname = 'spare'\nshard = 0\naddress = 'spare.example:7400'\n" +
+		"url = 'http://spare.example:8080'\noperator = 'union'\n"
 	return c
 }
 
@@ -121,6 +123,7 @@ func TestInvalidInputCreatesNothing(t *testing.T) {
 		{"name = 'beta'", "name = 'beta'\nadmin_listen = 'x'", "", `key "admin_listen"`},
 		{"stake = 11", "", "", `positive "stake"`},
 		{"threshold = 1", "threshold = 2", "", "threshold 2"},
+		{"operator = 'union'", "operator = 'other'", "", "add an operator"},
 		{"http://public", "public", "", `gateway[0]`},
 		{"", "", fmt.Sprint(newAddress(0, 1), ";5"), "line 3: address " + newAddress(0, 1).String() + " is already on line 2"},
 		{"", "", fmt.Sprint(newAddress(1, 1), ";5"), "line 3: unknown shard 1"},
