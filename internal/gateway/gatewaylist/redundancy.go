@@ -27,10 +27,12 @@ func CheckRedundancy(gateways protocol.Gateways, witnessCount int) error {
 		}
 		switch {
 		case shardCounts[gateway.Shard] == 1:
-			return fmt.Errorf("no payment of shard %d has a result while its only gateway %s is down; add a gateway", gateway.Shard, gateway.URL)
+			return fmt.Errorf("no payment of shard %d has a result while its only gateway %s is down; add a gateway",
+				gateway.Shard, gateway.URL)
 		case remainingCount <= witnessCount:
-			return fmt.Errorf("no payment has a result after an epoch change while the gateway %s is down, because clients need a source and "+
-				"%d witnesses of distinct operators; add an operator, or a gateway of %q", gateway.URL, witnessCount, gateway.Operator)
+			return fmt.Errorf("no payment has a result after an epoch change while the gateway %s is down, because clients need "+
+				"a source and %d witnesses of distinct operators; add an operator, or a gateway of %q",
+				gateway.URL, witnessCount, gateway.Operator)
 		}
 	}
 	return nil

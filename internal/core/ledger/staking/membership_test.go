@@ -29,9 +29,15 @@ func TestDeferralRules(t *testing.T) {
 		"nobody is ready":           {nil, unchanged, false},
 		"joins apply without exits": {[]int{3, 7}, map[int]uint64{0: 20, 1: 15, 2: 13, 3: 13, 4: 13, 5: 13, 6: 13, 7: 15}, false},
 
-		"version 3: one candidate died":          {[]int{0, 1, 2, 3, 4, 5, 6, 7, 9}, map[int]uint64{0: 20, 3: 13, 5: 13, 6: 13, 7: 15, 9: 13}, true},
-		"version 3: all candidates died":         {[]int{0, 1, 2, 3, 4, 5, 6}, map[int]uint64{0: 20, 3: 13, 4: 13, 5: 13, 6: 13}, true},
-		"version 3: the quorum needs one leaver": {[]int{1, 2, 3, 4, 5, 6}, map[int]uint64{0: 20, 3: 13, 4: 13, 5: 13, 6: 13}, true},
+		"version 3: one candidate died": {
+			[]int{0, 1, 2, 3, 4, 5, 6, 7, 9}, map[int]uint64{0: 20, 3: 13, 5: 13, 6: 13, 7: 15, 9: 13}, true,
+		},
+		"version 3: all candidates died": {
+			[]int{0, 1, 2, 3, 4, 5, 6}, map[int]uint64{0: 20, 3: 13, 4: 13, 5: 13, 6: 13}, true,
+		},
+		"version 3: the quorum needs one leaver": {
+			[]int{1, 2, 3, 4, 5, 6}, map[int]uint64{0: 20, 3: 13, 4: 13, 5: 13, 6: 13}, true,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, initial...)
