@@ -11,3 +11,5 @@
 - **Tests:** `TestTotalWithRecipientIsRefused`.
 - **After an independent test of the fix:** `B2+B3` and a table's totals row were still paid, and a payee named `Wing Sum Chan` was refused beside an equal amount. Such a formula now counts
   as a label, and the total of a single row needs that row's address or a label of one word.
+- **After a second independent test:** a shared formula, `SUMPRODUCT`, a range with its own sheet's name and a copy of another column's total were still paid
+  (`TestTotalInSharedFormulaOrOtherColumnIsRefused`).

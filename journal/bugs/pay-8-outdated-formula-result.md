@@ -9,3 +9,6 @@
   (`TestFormulaThatDependsOnTheDateNeedsConfirmation`). Confirming all formulas instead would refuse a large workbook of lookups for a `TODAY` in its title.
 - **Cost:** the other sheets of a workbook with formulas are scanned once.
 - **Tests:** `TestEveryRequestForCalculationIsHonored`.
+- **After a second independent test:** the library returns 0 for what it cannot calculate inside `SUM` or `IFERROR`, which confirmed a template's old 0. A result is now confirmed only
+  if its formula and all that it depends on have listed forms (`TestOnlyKnownFormulasConfirmAnOutdatedResult`). That refuses `SUMIF`, `IFERROR` and tables where results can be outdated.
+  A saved empty text was never checked (`TestEmptyResultThatDependsOnTheDateNeedsConfirmation`), and neither were the later cells of a shared formula.

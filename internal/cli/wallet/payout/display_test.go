@@ -53,6 +53,7 @@ func TestTotalWithRecipientIsRefused(t *testing.T) {
 	for formula, expected := range map[string]string{
 		"SUBTOTAL(9,$B$2:B2)": "error: adds up other amounts", "SUM(D3:E3)": "1; 1", "SUM(Hours!B2:B9)": "1; 1", "B2": "1; 1",
 		"SUBTOTAL(109,Invoices[Amount])": refusal, "B1+B2": refusal, "SUM(B2)": refusal,
+		"SUM(Sheet1!B2:B2)": "error: adds up other amounts", "SUMPRODUCT(B2:B2)": refusal,
 	} {
 		sheet := formatTable(formatRow("@", "1"), formatRow("@", "<c><f>"+formula+"</f><v>1</v></c>"))
 		testWorkbook{sheets: []string{sheet}}.requireReading(t, minorUnits, expected)
@@ -316,4 +317,38 @@ func TestFormulaThatDependsOnTheDateNeedsConfirmation(t *testing.T) {
 		formatRow("@", `<c><f t="shared" si="0" ref="B2:B3">C2*10</f><v>70</v></c>`, "7"),
 		formatRow("@", `<c><f t="shared" si="0"/><v>320</v></c>`, formatFormula("DAY(TODAY())")))
 	testWorkbook{sheets: []string{shared}}.requireReading(t, minorUnits, outdated)
+}
+
+func TestEmptyResultThatDependsOnTheDateNeedsConfirmation(t *testing.T) {
+	for dueSerial, expected := range map[string]string{"1": "error: has no current result", "99999": "5"} {
+		empty := `<c t="str"><f>IF(` + dueSerial + `&lt;=TODAY(),7,"")</f><v></v></c>`
+		testWorkbook{sheets: []string{formatTable(formatRow("@", "5"), formatRow("<c/>", empty))}}.requireReading(t, minorUnits, expected)
+	}
+}
+
+func TestTotalInSharedFormulaOrOtherColumnIsRefused(t *testing.T) {
+	header := formatRow("Recipient", "Hours", "Amount")
+	sheet := formatSheet(header, formatRow("@", "1", "70"), formatRow("@", "2", "30"),
+		formatRow("@", `<c><f t="shared" si="0" ref="B4:C4">SUM(B2:B3)</f><v>3</v></c>`, `<c><f t="shared" si="0"/><v>100</v></c>`))
+	testWorkbook{sheets: []string{sheet}}.requireReading(t, minorUnits, "error: adds up other amounts")
+	sheet = formatSheet(header, formatRow("@", "70", "70"), formatRow("@", "30", "30"),
+		formatRow("@", `<c><f>SUM(B2:B3)</f><v>100</v></c>`, `<c><f>B4</f><v>100</v></c>`))
+	testWorkbook{sheets: []string{sheet}}.requireReading(t, minorUnits, "error: is labelled as a total")
+}
+
+func TestOnlyKnownFormulasConfirmAnOutdatedResult(t *testing.T) {
+	const outdated = "error: has no current result"
+	data := formatSheet(
+		formatRow("Yes", "250", `<c><f>SUMIF(Extras[Name],A1,Extras[Value])</f><v>0</v></c>`,
+			`<c><f>VLOOKUP("Y*",A1:B2,2,0)</f><v>0</v></c>`),
+		formatRow("No", "750"))
+	for formula, expected := range map[string]string{
+		"SUM(1000,Sheet2!C1:C1)": outdated, "SUM(1000,Sheet2!D1:D1)": outdated, `IF(Sheet2!A1="yes",1250,1000)`: outdated,
+		"1000+SUMPRODUCT((Sheet2!A1:A2=Sheet2!A1)*Sheet2!B1:B2)": outdated, "1000+IFERROR(OFFSET(Sheet2!B1,0,0)*20,0)": outdated,
+		"SUM(Sheet2!B1:B2)": "1000", "ROUND(Sheet2!B1*(3+1),2)": "1000", `IF(Sheet2!A1="",0,MAX(Sheet2!B1,1000))`: "1000",
+		`250+VLOOKUP("No",Sheet2!$A$1:$B$2,2,FALSE)`: "1000", "Sheet2!B1*400%": "1000",
+	} {
+		sheets := []string{formatTable(formatRow("@", "<c><f>"+formula+"</f><v>1000</v></c>")), data}
+		testWorkbook{sheets: sheets, hiddenSheet: 2, settings: `<calcPr fullCalcOnLoad="1"/>`}.requireReading(t, minorUnits, expected)
+	}
 }

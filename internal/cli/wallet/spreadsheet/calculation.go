@@ -23,11 +23,12 @@ const (
 var (
 	// ErrUncalculated marks a formula whose displayed result the file does not hold.
 	ErrUncalculated = errors.New("its formula has no current result in the file; " +
-		"recalculate the workbook in a spreadsheet program (in LibreOffice: Recalculate Hard) and save it, or write values instead")
+		"recalculate the workbook in a spreadsheet program (in LibreOffice: Recalculate Hard) and save it, or write values instead" +
+		"; a formula that depends on TODAY or NOW may need the values")
 	// ErrCalculationTimeout is an ErrUncalculated that ends VisitRows.
 	ErrCalculationTimeout = fmt.Errorf("calculating the workbook takes more than %s, so %w", calculationTimeout, ErrUncalculated)
 
-	volatilePattern = regexp.MustCompile(`\b(TODAY|NOW|RAND|RANDBETWEEN)\(`)
+	volatilePattern = regexp.MustCompile(`\b(TODAY|NOW|RAND|RANDARRAY|RANDBETWEEN)\(`)
 	sumPattern      = regexp.MustCompile(`\b(SUM|SUMIFS?|SUBTOTAL|AGGREGATE)\(`)
 	// cellPattern matches a reference to a cell. The submatches are the character before it and the letters of its column.
 	cellPattern = regexp.MustCompile(`(^|[^\w$])\$?([A-Z]{1,3})\$?\d+`)
@@ -94,7 +95,27 @@ func mayBeTotal(formula string, index int) bool {
 		}
 	}
 	hasTableColumn := strings.Contains(formula, "[") && !strings.Contains(formula, "#This Row")
-	return cellCount > 1 || ((cellCount == 1 || hasTableColumn) && sumPattern.MatchString(formula))
+	return cellCount > 1 ||
+		((cellCount == 1 || hasTableColumn) && (sumPattern.MatchString(formula) || strings.Contains(formula, "SUMPRODUCT(")))
+}
+
+// recordFormula marks cell, which is in the last line and has element with text.
+func (s *sheet) recordFormula(cell *sheetCell, element xml.StartElement, text string) {
+	s.hasFormulas, cell.isFormula = true, true
+	sharedID := getAttribute(element, "si")
+	if first, isShared := s.sharedFormulas[sharedID]; isShared && text == "" {
+		cell.isColumnSum, cell.mayBeTotal = first.isColumnSum, first.mayBeTotal
+		return
+	}
+	localText := strings.ReplaceAll(text, "'"+strings.ReplaceAll(s.name, "'", "''")+"'!", "")
+	localText = strings.ReplaceAll(localText, "("+s.name+"!", "(")
+	cell.isColumnSum, cell.mayBeTotal = sumsColumn(localText, cell.index), mayBeTotal(localText, cell.index)
+	if sharedID != "" {
+		s.sharedFormulas[sharedID] = *cell
+	}
+	if s.book.checksDisplay {
+		s.formulas = append(s.formulas, newCellFormula(strings.ToLower(s.name), element, text, cell.index, s.lastLine))
+	}
 }
 
 // calculateCell returns the result of a formula. The library cannot be interrupted, so a calculation outlives its timeout.
@@ -125,6 +146,9 @@ func (w *workbook) calculateCell(sheetName, cellName string) (string, error) {
 
 // checkFormulaResult accepts a stored result that can be outdated only if calculating the formula confirms it.
 func (s *sheet) checkFormulaResult(cell sheetCell, line int) error {
+	if s.book.unsupportedCells.overlapsRange(strings.ToLower(s.name), cellRange{line, line, cell.index, cell.index}) {
+		return ErrUncalculated
+	}
 	expected := cell.value
 	result, err := s.book.calculateCell(s.name, formatCellName(cell.index, line))
 	if errors.Is(err, ErrCalculationTimeout) {

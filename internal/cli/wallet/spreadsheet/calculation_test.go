@@ -17,7 +17,7 @@ func TestCalculationEndsAtItsTimeout(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, writer.SetRow("A1", []any{"key", "result"}))
 	for line := 2; line <= rowCount; line++ {
-		lookup := excelize.Cell{Formula: fmt.Sprintf("SUMIF(A2:A%d,A%d)", rowCount, line), Value: line}
+		lookup := excelize.Cell{Formula: fmt.Sprintf("VLOOKUP(A%d,A2:A%d,1,0)", line, rowCount), Value: line}
 		require.NoError(t, writer.SetRow(fmt.Sprint("A", line), []any{line, lookup}))
 	}
 	require.NoError(t, writer.Flush())

@@ -42,6 +42,14 @@ func (s *sheet) checkSheet(fieldIndexes []int) error {
 			return fmt.Errorf("the range from cell %s: %w", formatCellName(results.firstIndex, results.firstLine), ErrUncalculated)
 		}
 	}
+	for _, empty := range s.emptyResults {
+		if !slices.Contains(fieldIndexes, empty.firstIndex) || !s.isVolatile(empty) {
+			continue
+		}
+		if err := s.checkFormulaResult(sheetCell{index: empty.firstIndex}, empty.firstLine); err != nil {
+			return fmt.Errorf("cell %s: %w", formatCellName(empty.firstIndex, empty.firstLine), err)
+		}
+	}
 	return nil
 }
 

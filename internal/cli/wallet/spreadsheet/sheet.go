@@ -76,7 +76,9 @@ type sheet struct {
 
 	partName           string
 	formulaRanges      []formulaRange
-	formulas           []formula // Until findVolatileCells, and only if they are not all confirmed anyway.
+	formulas           []formula            // Until classifyFormulas.
+	emptyResults       []cellRange          // The formulas whose saved result is empty text. The rows omit them.
+	sharedFormulas     map[string]sheetCell // The first cell of each, by its attribute si.
 	conditionalFormats []*conditionalFormat
 	struckRanges       []cellRange // Those that a conditional format can strike through.
 	appearances        map[*cellStyle]styleAppearance

@@ -153,11 +153,7 @@ func (s *sheet) decodeCell(decoder *xml.Decoder, element xml.StartElement, lastI
 		case name == "f":
 			formulaElement = child
 			formula, err = readText(decoder)
-			s.hasFormulas, cell.isFormula, cell.isColumnSum = true, true, sumsColumn(formula, cell.index)
-			cell.mayBeTotal = mayBeTotal(formula, cell.index)
-			if s.book.checksDisplay && !s.book.isPending && formula != "" {
-				s.formulas = append(s.formulas, newCellFormula(strings.ToLower(s.name), child, formula, cell.index, s.lastLine))
-			}
+			s.recordFormula(&cell, child, formula)
 		case name == "v" && !hasValue:
 			hasValue = true
 			cell.value, err = readText(decoder)
@@ -180,6 +176,8 @@ func (s *sheet) decodeCell(decoder *xml.Decoder, element xml.StartElement, lastI
 		return cell, fmt.Errorf("unknown cell type %.20q", typeName)
 	case cell.isFormula && (!hasValue || s.isPlaceholder(cell)):
 		cell.kind, cell.value = kindUncalculated, "="+formula
+	case cell.isFormula && cell.value == "":
+		s.emptyResults = append(s.emptyResults, cellRange{s.lastLine, s.lastLine, cell.index, cell.index})
 	case cell.kind == kindText:
 		cell.value = unescapeText(cell.value)
 	case cell.kind == kindBoolean && cell.value != "":

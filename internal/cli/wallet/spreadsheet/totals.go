@@ -62,8 +62,11 @@ func (d *TotalDetector) AddRow(row Row, address protocol.Address, amount uint64)
 	for index, column := range row.table.columns {
 		if cell := row.record.getStoredCell(row.table.fieldIndexes[index]); column.IsAmount && cell.isColumnSum {
 			return errors.New("the amount is a formula that adds up other amounts, so the row is a total; remove its address")
-		} else if column.IsAmount && cell.mayBeTotal {
-			d.labels[len(d.rows)] = formulaLabel
+		}
+	}
+	for _, cell := range row.record.stored { // The amount can copy a total from another column.
+		if cell.mayBeTotal || cell.isColumnSum {
+			d.labels[len(d.rows)] = trimCell(d.labels[len(d.rows)] + " " + formulaLabel + " in " + formatColumnName(cell.index))
 		}
 	}
 	var filledColumns uint64

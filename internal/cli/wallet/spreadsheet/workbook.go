@@ -51,7 +51,8 @@ type workbook struct {
 	calculationTime time.Duration // What counts towards calculationTimeout.
 	isPending       bool          // The stored results of formulas can be outdated.
 	checksDisplay   bool
-	volatileCells   volatileSet
+	// volatileCells are calculated whenever the workbook opens, and unsupportedCells are those that the library may miscalculate.
+	volatileCells, unsupportedCells formulaSet
 }
 
 type sharedString struct {
@@ -126,7 +127,7 @@ func (w *workbook) readSheets(sheetName string) (sources []source, err error) {
 			sheets, err = w.decodeSheets(sheetName)
 		}
 		if err == nil {
-			w.volatileCells = w.findVolatileCells(sheets)
+			w.classifyFormulas(sheets)
 		}
 		return err
 	})
@@ -149,6 +150,7 @@ func (w *workbook) decodeSheets(sheetName string) (sheets []*sheet, _ error) {
 			continue
 		}
 		next := &sheet{book: w, name: entry.Name, appearances: map[*cellStyle]styleAppearance{}, unknownFeature: w.unknownFeature}
+		next.sharedFormulas = map[string]sheetCell{}
 		next.partName, sheets = w.getTarget(entry.RelationshipID), append(sheets, next)
 		if err := w.parts.decodePart(next.partName, next.decodeRoot); err != nil {
 			return nil, fmt.Errorf("sheet %.40q: %w", entry.Name, err)

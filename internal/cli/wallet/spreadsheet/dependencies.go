@@ -11,7 +11,7 @@ import (
 	"github.com/xuri/excelize/v2"
 )
 
-// maxDependencyPasses bounds the passes over a workbook's formulas. If they do not suffice, every formula counts as volatile.
+// maxDependencyPasses bounds the passes over a workbook's formulas. If they do not suffice, a formulaSet has every formula.
 const maxDependencyPasses = 8
 
 var (
@@ -28,35 +28,35 @@ type formula struct {
 	text, name string
 	sheetName  string // In lower case, as is name. It is empty for a defined name.
 	cells      cellRange
+	isArray    bool // It is an array formula or a data table.
 }
 
-// volatileSet has what a spreadsheet program calculates whenever the workbook opens: the formulas with a function such as TODAY, and
-// those that depend on one. It can have more.
-type volatileSet struct {
+// formulaSet has some formulas of a workbook, and all that depend on them. It can have more.
+type formulaSet struct {
 	columns  map[string]map[int]cellRange // By sheet name in lower case and by column index: the lines that enclose such cells.
 	names    map[string]bool
 	hasCells bool
 	hasAll   bool
 }
 
-func (v *volatileSet) overlapsRange(sheetName string, cells cellRange) bool {
-	for index, lines := range v.columns[sheetName] {
+func (f *formulaSet) overlapsRange(sheetName string, cells cellRange) bool {
+	for index, lines := range f.columns[sheetName] {
 		if cells.firstIndex <= index && index <= cells.lastIndex && cells.firstLine <= lines.lastLine && lines.firstLine <= cells.lastLine {
 			return true
 		}
 	}
-	return v.hasAll
+	return f.hasAll
 }
 
-func (v *volatileSet) addFormula(added formula) {
-	if v.hasCells = true; added.name != "" {
-		v.names[added.name] = true
+func (f *formulaSet) addFormula(added formula) {
+	if f.hasCells = true; added.name != "" {
+		f.names[added.name] = true
 		return
 	}
-	if v.columns[added.sheetName] == nil {
-		v.columns[added.sheetName] = map[int]cellRange{}
+	if f.columns[added.sheetName] == nil {
+		f.columns[added.sheetName] = map[int]cellRange{}
 	}
-	for index, columns := added.cells.firstIndex, v.columns[added.sheetName]; index <= added.cells.lastIndex; index++ {
+	for index, columns := added.cells.firstIndex, f.columns[added.sheetName]; index <= added.cells.lastIndex; index++ {
 		lines, isListed := columns[index]
 		if !isListed {
 			lines = added.cells
@@ -66,13 +66,16 @@ func (v *volatileSet) addFormula(added formula) {
 	}
 }
 
-// isVolatile reports whether candidate has a volatile function, or can read a member of v.
-func (v *volatileSet) isVolatile(candidate formula) bool {
-	if volatilePattern.MatchString(candidate.text) || (v.hasCells && computedReferencePattern.MatchString(candidate.text)) {
+// isReadBy reports whether candidate can read a member of f.
+func (f *formulaSet) isReadBy(candidate formula) bool {
+	if !f.hasCells {
+		return f.hasAll
+	}
+	if computedReferencePattern.MatchString(candidate.text) {
 		return true
 	}
-	isVolatileName := func(name string) bool { return v.names[name] }
-	if len(v.names) > 0 && slices.ContainsFunc(namePattern.FindAllString(strings.ToLower(candidate.text), -1), isVolatileName) {
+	isMember := func(name string) bool { return f.names[name] }
+	if len(f.names) > 0 && slices.ContainsFunc(namePattern.FindAllString(strings.ToLower(candidate.text), -1), isMember) {
 		return true
 	}
 	for _, match := range referencePattern.FindAllStringSubmatch(candidate.text, -1) {
@@ -85,8 +88,8 @@ func (v *volatileSet) isVolatile(candidate formula) bool {
 			cells.lastIndex += candidate.cells.lastIndex - candidate.cells.firstIndex
 		}
 		target := cmp.Or(strings.ToLower(strings.ReplaceAll(strings.Trim(match[1], "'"), "''", "'")), candidate.sheetName)
-		for sheetName := range v.columns {
-			if (sheetName == target || target == "" || strings.Contains(target, ":")) && v.overlapsRange(sheetName, cells) {
+		for sheetName := range f.columns {
+			if (sheetName == target || target == "" || strings.Contains(target, ":")) && f.overlapsRange(sheetName, cells) {
 				return true
 			}
 		}
@@ -94,30 +97,44 @@ func (v *volatileSet) isVolatile(candidate formula) bool {
 	return false
 }
 
-func newVolatileSet(formulas []formula) volatileSet {
-	v := volatileSet{columns: map[string]map[int]cellRange{}, names: map[string]bool{}}
-	for range maxDependencyPasses {
+// findDependents returns the set of the formulas that isSource accepts.
+func findDependents(formulas []formula, isSource func(formula) bool) formulaSet {
+	f := formulaSet{columns: map[string]map[int]cellRange{}, names: map[string]bool{}}
+	formulas = slices.Clone(formulas)
+	for pass := range maxDependencyPasses {
 		formulaCount := len(formulas)
 		formulas = slices.DeleteFunc(formulas, func(candidate formula) bool {
-			isVolatile := v.isVolatile(candidate)
-			if isVolatile {
-				v.addFormula(candidate)
+			isMember := (pass == 0 && isSource(candidate)) || f.isReadBy(candidate)
+			if isMember {
+				f.addFormula(candidate)
 			}
-			return isVolatile
+			return isMember
 		})
 		if len(formulas) == formulaCount {
-			return v
+			return f
 		}
 	}
-	return volatileSet{hasAll: true}
+	return formulaSet{hasAll: true}
 }
 
-// findVolatileCells returns the empty set unless one of sheets, which are decoded, has a formula.
-func (w *workbook) findVolatileCells(sheets []*sheet) volatileSet {
+// classifyFormulas finds the volatile and the unsupported formulas, if one of sheets, which are decoded, has any formula.
+func (w *workbook) classifyFormulas(sheets []*sheet) {
 	if !slices.ContainsFunc(sheets, func(s *sheet) bool { return len(s.formulas) > 0 }) {
-		return volatileSet{}
+		return
 	}
-	var formulas []formula
+	formulas, err := w.listFormulas(sheets)
+	if err != nil { // A damaged sheet that is not read can have any formula.
+		w.volatileCells.hasAll, w.unsupportedCells.hasAll = true, true
+		return
+	}
+	w.volatileCells = findDependents(formulas, func(candidate formula) bool { return volatilePattern.MatchString(candidate.text) })
+	if w.isPending || w.volatileCells.hasCells || w.volatileCells.hasAll {
+		w.unsupportedCells = findUnsupportedFormulas(formulas)
+	}
+}
+
+// listFormulas returns those of all sheets, and takes them from sheets.
+func (w *workbook) listFormulas(sheets []*sheet) (formulas []formula, _ error) {
 	for _, defined := range w.DefinedNames {
 		formulas = append(formulas, formula{text: defined.Formula, name: strings.ToLower(defined.Name)})
 	}
@@ -130,14 +147,11 @@ func (w *workbook) findVolatileCells(sheets []*sheet) volatileSet {
 		}
 		scanner := formulaScanner{sheetName: sheetName}
 		if err := w.parts.decodePart(partName, scanner.visitElement); err != nil {
-			return volatileSet{hasAll: true}
+			return nil, err
 		}
 		formulas = append(formulas, scanner.formulas...)
 	}
-	if !slices.ContainsFunc(formulas, func(candidate formula) bool { return volatilePattern.MatchString(candidate.text) }) {
-		return volatileSet{}
-	}
-	return newVolatileSet(formulas)
+	return formulas, nil
 }
 
 // listTables returns the tables of a sheet as names for their ranges.
@@ -163,7 +177,8 @@ func newCellFormula(sheetName string, element xml.StartElement, text string, ind
 			cells = shared
 		}
 	}
-	return formula{text: text, sheetName: sheetName, cells: cells}
+	kind := getAttribute(element, "t")
+	return formula{text: text, sheetName: sheetName, cells: cells, isArray: kind == "array" || kind == "dataTable"}
 }
 
 // formulaScanner lists the formulas of a sheet that is not read.
