@@ -17,5 +17,20 @@ Rebuilding the pages at the payer needs re-execution, since validators keep no r
 
 **Tests.** `TestKeptBranchCreditsWhatAnotherShardHasPaidIntoTheAbandonedOne` and `TestBranchWhoseTransfersAreCreditedCannotBeAbandoned`. The reproducer was adapted to pass the flag, and also checks the repeated credit.
 
-An independent test then found a case that is still open. If the paying shard holds a ceremony before the repeated credits are final, its order makes the kept branch refuse those slices, and the channel stops.
-Exempting them was rejected: that ceremony may have reverted their debits, and nothing yet proves that it has not.
+## A ceremony of the paying shard
+
+**Found by** an independent test of this fix.
+
+**How it showed.** The paying shard held a ceremony before the repeated credits were final. On real processes 0 of its 300 debited transfers were credited, and the channel stopped.
+
+**Cause.** Its order voids the certificates of all earlier blocks, and the deleted entries existed only under those.
+
+**Fix.** The validators request a proof of the paying shard's outbox from its first retained entry, and extend it backwards with the abandoned blocks' entries. The new slices carry a header that the order keeps.
+The replay now follows the relay's buffer, so it also resumes after an order has emptied that buffer.
+
+**Rejected.** Exempting the stored slices: that ceremony may have reverted their debits. Making that ceremony wait for the replay: each of two stalled shards would wait for the other.
+
+**Cost.** 64 bytes of memory per abandoned entry during the procedure.
+
+**Tests.** `TestCeremonyOfThePayingShardDuringTheForkProcedureLosesNoTransfer`, in both orders and with reverted debits, and `TestAbandonedChannelProvesExactlyThePrefixesOfTheOutbox`.
+A script with real processes fails at e29bc12 and passes now. It also shows that the joint audit passes the branch to keep, and names the shard that has credited it when given the other.

@@ -10,6 +10,6 @@
 
 **Cost.** A shard that reports `blocks_missing` now also stops the ceremonies of other shards.
 
-**Left open.** A ceremony compares its own inbox with the other shard's outbox only by size. A node that was named as lost and returns between the two ceremonies can therefore still bring back such a credit.
+A node that is named as lost and returns later is [another bug](lost-node-returns-between-ceremonies.md).
 
 **Test.** `TestCeremonyWaitsForTheAbsentNodesOfAStalledShard`.

@@ -16,14 +16,21 @@ func (c *Chain) checkNotAbandoned(finalization *protocol.Certificate) error {
 	return nil
 }
 
-// HasOutboxPrefix reports whether prefix is the tree of the first committed entries for destination, including all acknowledged ones.
+// CountDeletedEntries returns the number of outbox entries that no node of the shard with channel stores any longer.
+func CountDeletedEntries(channel *protocol.Channel) uint64 {
+	return channel.Acknowledged &^ (outboxPageEntries - 1)
+}
+
+// HasOutboxPrefix reports whether prefix is the tree of the head's first entries for destination, including all deleted ones.
 func (c *Chain) HasOutboxPrefix(destination protocol.ShardID, prefix protocol.Tree) (bool, error) {
-	box := c.published.Load().outboxes[destination] // A copy is a view.
-	if prefix.Size < box.base.Size || prefix.Size > box.getSize() {
+	box := c.published.Load().outboxes[destination]
+	if prefix.Size < box.base.Size {
 		return false, nil
 	}
-	box.dropAcknowledged(prefix.Size)
-	entries, _, err := box.readRange(c.newPageReader(destination), box.base.Size, outboxPageEntries, prefix.Size)
-	frontier := box.base.Extend(protocol.HashEach(entries)...)
+	frontier, err := c.readOutboxPrefix(box, destination, min(prefix.Size, box.getSize()))
+	for _, result := range c.speculative {
+		leaves := result.OutboxLeaves[destination]
+		frontier = frontier.Extend(leaves[:min(uint64(len(leaves)), prefix.Size-frontier.Size)]...)
+	}
 	return frontier.ComputeTree() == prefix, err
 }

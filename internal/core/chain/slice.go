@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/nalora/nalora/protocol"
@@ -10,6 +11,18 @@ import (
 // peerEpoch: its closing header if that epoch has closed, and otherwise the tip. It is safe off the loop.
 func (c *Chain) BuildSlice(destination protocol.ShardID, peerEpoch, firstIndex uint64, maxEntries int) (*protocol.Slice, error) {
 	current := c.published.Load()
+	slice, err := c.buildEmptySlice(current, destination, peerEpoch)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.fillSlice(current, destination, slice, firstIndex, maxEntries); err != nil {
+		return nil, err
+	}
+	return slice, nil
+}
+
+// buildEmptySlice returns the slice that starts at the end of the outbox in peerEpoch.
+func (c *Chain) buildEmptySlice(current *publishedState, destination protocol.ShardID, peerEpoch uint64) (*protocol.Slice, error) {
 	if err := destination.Validate(len(current.outboxes)); err != nil {
 		return nil, err
 	}
@@ -24,21 +37,50 @@ func (c *Chain) BuildSlice(destination protocol.ShardID, peerEpoch, firstIndex u
 		}
 		source, channels, next = &record.change.Closing, &record.channels, &record.change.Next
 	}
-	size := channels.Channels[destination].Outbox.Size
-	entries, remainder, err := current.outboxes[destination].readRange(c.newPageReader(destination),
-		firstIndex, min(maxEntries, protocol.MaxBlockCredits), size)
-	if err != nil {
-		return nil, err
-	}
 	slice := &protocol.Slice{
-		Source:     *source,
-		Channel:    channels.ProveChannel(destination),
-		FirstIndex: firstIndex,
-		Entries:    entries,
-		Remainder:  remainder,
+		Source: *source, Channel: channels.ProveChannel(destination), FirstIndex: channels.Channels[destination].Outbox.Size,
 	}
-	if source.Header.IsClosing() && firstIndex+uint64(len(entries)) == size {
+	if source.Header.IsClosing() {
 		slice.NextDocument = &next.Document
 	}
 	return slice, nil
+}
+
+// fillSlice moves the start of a result of buildEmptySlice to firstIndex, and adds up to maxEntries entries.
+func (c *Chain) fillSlice(
+	current *publishedState, destination protocol.ShardID, slice *protocol.Slice, firstIndex uint64, maxEntries int,
+) (err error) {
+	size := slice.Channel.Channel.Outbox.Size
+	slice.FirstIndex = firstIndex
+	slice.Entries, slice.Remainder, err = current.outboxes[destination].readRange(c.newPageReader(destination),
+		firstIndex, min(maxEntries, protocol.MaxBlockCredits), size)
+	if firstIndex+uint64(len(slice.Entries)) != size {
+		slice.NextDocument = nil
+	}
+	return err
+}
+
+// ProveOutboxPrefix returns a slice without entries under the header that BuildSlice would use. It starts at the retained index that
+// is nearest to index, or at the end of the outbox. Unless it starts at that end, prefix covers the entries before it.
+func (c *Chain) ProveOutboxPrefix(
+	destination protocol.ShardID, peerEpoch, index uint64,
+) (_ *protocol.Slice, prefix protocol.Frontier, _ error) {
+	current := c.published.Load()
+	slice, err := c.buildEmptySlice(current, destination, peerEpoch)
+	if err != nil {
+		return nil, prefix, err
+	}
+	box := current.outboxes[destination]
+	if index = max(index, box.base.Size); index >= slice.FirstIndex {
+		return slice, prefix, nil
+	}
+	prefix, err = c.readOutboxPrefix(box, destination, index)
+	return slice, prefix, errors.Join(err, c.fillSlice(current, destination, slice, index, 0))
+}
+
+// readOutboxPrefix returns the frontier of the first size entries of box, which must include all dropped pages.
+func (c *Chain) readOutboxPrefix(box outbox, destination protocol.ShardID, size uint64) (protocol.Frontier, error) {
+	box.dropAcknowledged(size) // A copy is a view.
+	entries, _, err := box.readRange(c.newPageReader(destination), box.base.Size, outboxPageEntries, size)
+	return box.base.Extend(protocol.HashEach(entries)...), err
 }

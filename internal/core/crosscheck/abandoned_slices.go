@@ -2,6 +2,7 @@ package crosscheck
 
 import (
 	"slices"
+	"time"
 
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
@@ -10,62 +11,134 @@ import (
 
 // A shard restarts only after a quorum of every other shard has recorded its order. Those validators vote for no slice from before
 // the order's view. If the shard resumes without the order, a quorum of its members revokes the record.
+//
+// The order also reverts the credits of its abandoned transfers, which a lost node of one of its StalledShards may hold. So the
+// slices of such a shard from before the order are refused too, until a quorum of its members shows that it has continued.
 
-// revocation is the progress of the check whether another shard has resumed without its order.
+// revocation is the progress of the check whether an order has abandoned any block of one other shard.
 type revocation struct {
 	needsCheck bool // A slice was refused since the last requests.
 	revokers   []peer.ID
-	isRevoked  bool
+	hasQuorum  bool
 }
 
-// IsAbandoned reports whether a recorded restart order of its shard may abandon the block of source. Views start anew in each
-// epoch, so in a later one than the order's only the block time tells the branches apart.
-func (c *Checker) IsAbandoned(source *protocol.CertifiedHeader) (isAbandoned bool) {
+// isRevoked reports whether the order can no longer take effect.
+func (r *orderRecord) isRevoked() bool { return r.revocations[r.Shard].hasQuorum }
+
+// precedesRestart reports whether source is of the order's shard, not before its epoch, and older than its view. Views start anew in
+// each epoch, so in a later one only the block time tells the branches apart.
+func (r *orderRecord) precedesRestart(source *protocol.CertifiedHeader) bool {
 	vote := &source.Certificate.Vote
+	return vote.Shard == r.Shard &&
+		((vote.Epoch == r.Epoch && vote.View < r.view) || (vote.Epoch > r.Epoch && source.Header.Time < r.IssuedAt))
+}
+
+// matchOrders reports whether predicate holds for an order that affects shard, and that shard has not revoked. It then asks for that.
+func (c *Checker) matchOrders(shard protocol.ShardID, predicate func(*orderRecord) bool) (isMatched bool) {
 	for _, record := range c.orders {
-		isEarlier := (vote.Epoch == record.Epoch && vote.View < record.view && vote.HeaderHash != record.BlockHash) ||
-			(vote.Epoch > record.Epoch && source.Header.Time < record.IssuedAt)
-		if record.Shard == vote.Shard && record.Shard != c.shard && isEarlier && !record.isRevoked {
-			record.needsCheck, isAbandoned = true, true
+		check := record.revocations[shard]
+		if check != nil && shard != c.shard && !check.hasQuorum && !record.isRevoked() && predicate(record) {
+			check.needsCheck, isMatched = true, true
 		}
 	}
-	return isAbandoned
+	return isMatched
+}
+
+// IsAbandoned reports whether a recorded restart order may abandon the block of source. That includes the ancestors of the order's
+// block, which look like the blocks of a fork.
+func (c *Checker) IsAbandoned(source *protocol.CertifiedHeader) bool {
+	vote := &source.Certificate.Vote
+	return c.matchOrders(vote.Shard, func(record *orderRecord) bool {
+		return (record.precedesRestart(source) && vote.HeaderHash != record.BlockHash) ||
+			(vote.Shard != record.Shard && source.Header.Time < record.IssuedAt)
+	})
+}
+
+// isReverted reports whether a recorded restart order skips the view of source.
+func (c *Checker) isReverted(source *protocol.CertifiedHeader) bool {
+	vote := &source.Certificate.Vote
+	return c.matchOrders(vote.Shard, func(record *orderRecord) bool {
+		return record.precedesRestart(source) && (vote.Epoch > record.Epoch || vote.View > record.BlockView) &&
+			vote.HeaderHash != record.BlockHash
+	})
+}
+
+// ListRestartedShards returns the shards with an order that names this one as stalled, and is newer than blockTime. Such an order
+// may have reverted transfers that the block of that time has credited.
+func (c *Checker) ListRestartedShards(blockTime protocol.Timestamp) (shards []protocol.ShardID) {
+	for _, record := range c.orders {
+		if record.Shard != c.shard && slices.Contains(record.StalledShards, c.shard) && blockTime < record.IssuedAt && !record.isRevoked() {
+			shards = append(shards, record.Shard)
+		}
+	}
+	return shards
+}
+
+// discardSlices drops the buffered slices of a shard that order affects.
+func (c *Checker) discardSlices(now time.Time, shard protocol.ShardID, order *ceremony.Order) {
+	if shard == c.shard || c.config.DiscardSlices == nil {
+		return
+	}
+	// A buffered header still proves a final block to the ceremony.
+	if buffered := c.config.GetBufferedHeader(shard); buffered != nil && (shard != order.Shard || buffered.Header.Epoch == order.Epoch) {
+		c.credited[shard] = pickHigher(c.credited[shard], new(*buffered))
+	}
+	c.config.DiscardSlices(now, shard)
 }
 
 func (c *Checker) requestRevocations() {
 	for _, record := range c.orders {
-		if record.needsCheck && !record.isRevoked {
-			for _, id := range c.config.Directory.GetCommittee(record.Shard).Directory.NodeKeys {
-				c.sendMessage(id, &message{isRequest: true, order: record.Order})
+		for _, shard := range record.listAffectedShards() {
+			if check := record.revocations[shard]; check.needsCheck {
+				check.needsCheck = false
+				for _, id := range c.config.Directory.GetCommittee(shard).Directory.NodeKeys {
+					c.sendMessage(id, &message{isRequest: true, order: record.Order, isRevocationRequest: true})
+				}
 			}
 		}
-		record.needsCheck = false
 	}
 }
 
-// serveRevocation responds if this node has committed a finalization of a view that order skips, or has closed its epoch earlier.
+// readLastHeader returns the newest final header of epoch or an earlier one, or nil. It runs off the loop.
+func (c *Checker) readLastHeader(epoch uint64) *protocol.CertifiedHeader {
+	tip := c.config.Chain.Tip()
+	if tip == nil || tip.Header.Epoch <= epoch {
+		return tip
+	}
+	if change, err := c.config.Chain.ReadEpochChange(epoch); err == nil {
+		return &change.Closing
+	}
+	return nil
+}
+
+// isBypassedBy reports whether last, which may be nil, finalizes a view that the order skips, or closes its epoch earlier.
+func (r *orderRecord) isBypassedBy(last *protocol.CertifiedHeader) bool {
+	if last == nil {
+		return false
+	}
+	vote := &last.Certificate.Vote
+	return vote.Epoch == r.Epoch && vote.View < r.view && (vote.View > r.BlockView || last.Header.IsClosing())
+}
+
+// serveRevocation responds if this shard has bypassed its own order, or has a final block that is newer than another shard's.
 func (c *Checker) serveRevocation(requester peer.ID, order *ceremony.Order) {
-	record, newest := newOrderRecord(order), c.config.Chain.Tip()
+	record, blockTime := newOrderRecord(order), c.config.Chain.GetCommitted().Header.Time
 	c.runForPeer(requester, func() {
-		if newest != nil && newest.Header.Epoch > order.Epoch {
-			if change, err := c.config.Chain.ReadEpochChange(order.Epoch); err == nil {
-				newest = &change.Closing
-			}
-		}
-		if newest == nil {
-			return
-		}
-		vote := &newest.Certificate.Vote
-		if vote.Epoch == order.Epoch && vote.View < record.view && (vote.View > order.BlockView || newest.Header.IsClosing()) {
+		if (order.Shard != c.shard && blockTime >= order.IssuedAt) ||
+			(order.Shard == c.shard && record.isBypassedBy(c.readLastHeader(order.Epoch))) {
 			c.sendMessage(requester, &message{revokedOrderHash: &record.hash})
 		}
 	}, func() {})
 }
 
 func (c *Checker) handleRevocation(from peer.ID, shard protocol.ShardID, hash protocol.Hash) {
-	if record := c.findOrder(hash); record != nil && record.Shard == shard && shard != c.shard && !slices.Contains(record.revokers, from) {
-		record.revokers = append(record.revokers, from)
-		record.isRevoked = record.isRevoked ||
-			protocol.IsQuorum(c.sumStake(shard, func(id peer.ID) bool { return slices.Contains(record.revokers, id) }))
+	record := c.findOrder(hash)
+	if record == nil || shard == c.shard {
+		return
+	}
+	if check := record.revocations[shard]; check != nil && !slices.Contains(check.revokers, from) {
+		check.revokers = append(check.revokers, from)
+		check.hasQuorum = check.hasQuorum ||
+			protocol.IsQuorum(c.sumStake(shard, func(id peer.ID) bool { return slices.Contains(check.revokers, id) }))
 	}
 }

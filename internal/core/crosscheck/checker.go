@@ -52,8 +52,8 @@ type Config struct {
 	ObserveSuccessor func(now time.Time, isClaimed, isProved bool)
 	// GetBufferedHeader optionally returns the newest verified header of another shard that no block holds yet, or nil.
 	GetBufferedHeader func(source protocol.ShardID) *protocol.CertifiedHeader
-	// IsOnAbandonedBranch optionally reports whether header belongs to the branch of a fork that the operator has given up.
-	IsOnAbandonedBranch func(header *protocol.Header) bool
+	// AbandonedBranch is nil, or the branch of a fork that the operator has given up.
+	AbandonedBranch *chain.Chain
 	// MayConfirmOrder optionally reports whether this node can speak for its shard in the ceremony of another shard's order.
 	MayConfirmOrder func(now time.Time, order *ceremony.Order) bool
 	// DiscardSlices drops the buffered slices of source. It is set with GetBufferedHeader. See Checker.IsAbandoned.
@@ -68,6 +68,7 @@ type Checker struct {
 
 	credited       creditedHeaders
 	query          witnessQuery
+	outboxQueries  []outboxQuery // By shard.
 	survey         surveyState
 	archive        archiveCheck
 	unknownPeers   unknownPeers
@@ -92,7 +93,8 @@ func Open(config Config) (*Checker, error) {
 	c := &Checker{
 		config: config, shard: committed.Header.Shard, network: committed.Header.Network, busyPeers: map[peer.ID]bool{},
 		credited: make(creditedHeaders, len(committed.Channels)), abandonedPeers: map[peer.ID]bool{},
-		survey: surveyState{forwardedAt: map[surveyRequest]time.Time{}, responses: map[peer.ID]surveyResponse{}},
+		outboxQueries: make([]outboxQuery, len(committed.Channels)),
+		survey:        surveyState{forwardedAt: map[surveyRequest]time.Time{}, responses: map[peer.ID]surveyResponse{}},
 		unknownPeers: unknownPeers{
 			limiter: rate.NewLimiter(unknownMessagesPerSecond, unknownMessagesPerSecond), heights: map[peer.ID]uint64{},
 		},
@@ -150,9 +152,13 @@ func (c *Checker) Handle(now time.Time, from peer.ID, payload []byte) error {
 		c.handleRevocation(from, shard, *received.revokedOrderHash)
 	case received.evidence != nil:
 		err = c.handleEvidence(from, received.evidence)
+	case shard != c.shard && received.outboxRequest != nil:
+		c.serveOutboxProof(from, shard, received.outboxRequest)
+	case shard != c.shard && received.outboxProof != nil:
+		err = c.recordOutboxProof(shard, received.outboxProof)
 	case !received.isRequest:
 		err = c.handleResponse(now, from, shard, received)
-	case shard != c.shard && received.order != nil && received.order.Shard == c.shard:
+	case shard != c.shard && received.order != nil && received.isRevocationRequest:
 		c.serveRevocation(from, received.order)
 	case shard != c.shard:
 		c.respondToOtherShard(from, shard, received.epoch, record)
@@ -169,7 +175,7 @@ func (c *Checker) Handle(now time.Time, from peer.ID, payload []byte) error {
 func (c *Checker) respondToOtherShard(requester peer.ID, shard protocol.ShardID, epoch uint64, record *orderRecord) {
 	pending := c.findPendingHeader(shard)
 	response := &message{epoch: epoch, header: pickHigher(c.credited[shard], pending), hasPendingSlices: pending != nil}
-	if record != nil && record.isSaved && !record.isRevoked &&
+	if record != nil && record.isSaved && !record.isRevoked() &&
 		(c.config.MayConfirmOrder == nil || c.config.MayConfirmOrder(c.tickedAt, record.Order)) {
 		response.recordedOrderHash = &record.hash
 	}

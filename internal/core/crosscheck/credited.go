@@ -14,10 +14,15 @@ const maxScannedBlocks = 4096
 // creditedHeaders holds, by source shard, the newest header that a finalized slice carried, or nil.
 type creditedHeaders []*protocol.CertifiedHeader
 
-// pickHigher returns the header of the later view. A block that a restart ceremony has abandoned can have the greater height.
+// isEarlier compares the views of two certificates. A block that a restart ceremony has abandoned can have the greater height.
+func isEarlier(first, second *protocol.CertifiedHeader) bool {
+	return cmp.Or(cmp.Compare(first.Header.Epoch, second.Header.Epoch),
+		cmp.Compare(first.Certificate.Vote.View, second.Certificate.Vote.View)) < 0
+}
+
+// pickHigher returns the header of the later view. Either may be nil.
 func pickHigher(first, second *protocol.CertifiedHeader) *protocol.CertifiedHeader {
-	if first == nil || (second != nil && cmp.Or(cmp.Compare(second.Header.Epoch, first.Header.Epoch),
-		cmp.Compare(second.Certificate.Vote.View, first.Certificate.Vote.View)) > 0) {
+	if first == nil || (second != nil && isEarlier(first, second)) {
 		return second
 	}
 	return first

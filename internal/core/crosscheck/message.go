@@ -38,10 +38,15 @@ type message struct {
 	// survey is only in a request, and surveyEntries in its response. header is then the highest that the responder has verified.
 	survey        *surveyRequest
 	surveyEntries *surveyEntries
-	// order is passed on within a shard. Another shard records it, or revokes it if it is that shard's own.
-	order *ceremony.Order
-	// recordedOrderHash confirms that the order of the request is durable, and revokedOrderHash that it has not taken effect.
+	// order is passed on within a shard. Another shard records it, unless isRevocationRequest.
+	order               *ceremony.Order
+	isRevocationRequest bool
+	// recordedOrderHash confirms that the order of the request is durable, and revokedOrderHash that it abandons none of the
+	// sender's blocks.
 	recordedOrderHash, revokedOrderHash *protocol.Hash
+	// outboxRequest and outboxProof pass between shards, and are about the outbox of the responder.
+	outboxRequest *outboxRequest
+	outboxProof   *OutboxProof
 }
 
 func (m *message) Code(c *codec.Codec) {
@@ -55,8 +60,11 @@ func (m *message) Code(c *codec.Codec) {
 	codec.Optional(c, &m.survey, (*surveyRequest).code)
 	codec.Optional(c, &m.surveyEntries, (*surveyEntries).code)
 	codec.Optional(c, &m.order, (*ceremony.Order).Code)
+	c.Bool(&m.isRevocationRequest)
 	codec.Optional(c, &m.recordedOrderHash, (*protocol.Hash).Code)
 	codec.Optional(c, &m.revokedOrderHash, (*protocol.Hash).Code)
+	codec.Optional(c, &m.outboxRequest, (*outboxRequest).code)
+	codec.Optional(c, &m.outboxProof, (*OutboxProof).code)
 }
 
 // Cursor is another shard's certified record of its channel with this shard.

@@ -28,15 +28,25 @@ type orderRecord struct {
 	hash    protocol.Hash // Of the content.
 	view    uint64
 	isSaved bool
-	revocation
+	// revocations has an entry for each of listAffectedShards.
+	revocations map[protocol.ShardID]*revocation
 	lostNodeChecks
 }
 
 func newOrderRecord(order *ceremony.Order) *orderRecord {
-	return &orderRecord{
+	record := &orderRecord{
 		Order: order, hash: protocol.HashValue(&order.Content), view: consensus.GetRestartView(order.IssuedAt),
-		lostNodeChecks: lostNodeChecks{requestedAt: map[peer.ID]time.Time{}},
+		revocations: map[protocol.ShardID]*revocation{}, lostNodeChecks: lostNodeChecks{requestedAt: map[peer.ID]time.Time{}},
 	}
+	for _, shard := range record.listAffectedShards() {
+		record.revocations[shard] = new(revocation)
+	}
+	return record
+}
+
+// listAffectedShards returns the shards whose final blocks the order may abandon.
+func (r *orderRecord) listAffectedShards() []protocol.ShardID {
+	return append([]protocol.ShardID{r.Shard}, r.StalledShards...)
 }
 
 func (c *Checker) findOrder(hash protocol.Hash) *orderRecord {
@@ -47,7 +57,8 @@ func (c *Checker) findOrder(hash protocol.Hash) *orderRecord {
 }
 
 func (c *Checker) isOwnNetwork(order *ceremony.Order) bool {
-	return order.Network == c.network && int(order.Shard) < len(c.credited)
+	return order.Network == c.network && int(order.Shard) < len(c.credited) &&
+		!slices.ContainsFunc(order.StalledShards, func(shard protocol.ShardID) bool { return int(shard) >= len(c.credited) })
 }
 
 // recordOrder returns the record of order. It returns nil if order is nil, too old to keep, or not approved by this shard's union.
@@ -68,12 +79,8 @@ func (c *Checker) recordOrder(now time.Time, order *ceremony.Order) *orderRecord
 	c.orders = append(c.orders, record)
 	slices.SortStableFunc(c.orders, func(first, second *orderRecord) int { return cmp.Compare(first.view, second.view) })
 	c.config.Logger.Info("recording a restart order", "shard", order.Shard, "epoch", order.Epoch, "view", record.view)
-	if order.Shard != c.shard && c.config.DiscardSlices != nil {
-		// A buffered header still proves a final block to the ceremony.
-		if buffered := c.config.GetBufferedHeader(order.Shard); buffered != nil && buffered.Header.Epoch == order.Epoch {
-			c.credited[order.Shard] = pickHigher(c.credited[order.Shard], new(*buffered))
-		}
-		c.config.DiscardSlices(now, order.Shard)
+	for _, shard := range record.listAffectedShards() {
+		c.discardSlices(now, shard, order)
 	}
 	c.saveOrders()
 	return record
@@ -81,7 +88,7 @@ func (c *Checker) recordOrder(now time.Time, order *ceremony.Order) *orderRecord
 
 // drawOrder returns a random order to pass on, or nil. The newest is drawn in half of the calls.
 func (c *Checker) drawOrder() *ceremony.Order {
-	current := slices.DeleteFunc(slices.Clone(c.orders), func(record *orderRecord) bool { return record.isRevoked })
+	current := slices.DeleteFunc(slices.Clone(c.orders), (*orderRecord).isRevoked)
 	if len(current) == 0 {
 		return nil
 	}

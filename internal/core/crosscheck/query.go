@@ -100,8 +100,8 @@ func (c *Checker) tickQuery(now time.Time) time.Time {
 
 func (c *Checker) handleResponse(now time.Time, from peer.ID, shard protocol.ShardID, response *message) error {
 	q, document := &c.query, c.getDocument()
-	isAbandoned := shard != c.shard && response.header != nil && c.config.IsOnAbandonedBranch != nil &&
-		c.config.IsOnAbandonedBranch(&response.header.Header)
+	isAbandoned := shard != c.shard && response.header != nil && c.config.AbandonedBranch != nil &&
+		c.config.AbandonedBranch.CheckHeaderHash(&response.header.Header) == nil
 	if isAbandoned {
 		response.header = nil
 	}

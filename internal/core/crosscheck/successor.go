@@ -49,7 +49,7 @@ func (c *Checker) recordSuccessorClaim(now time.Time, from peer.ID, shard protoc
 	q.isSuccessorProved = protocol.IntersectsQuorums(c.sumStake(shard, func(id peer.ID) bool { return q.successorClaims[id] }))
 	var err error
 	if cursor := response.cursor; isClaimed && !q.isSuccessorProved && cursor != nil && cursor.Channel.Channel.PeerEpoch > q.epoch {
-		q.isSuccessorProved, err = c.verifyCursor(shard, cursor)
+		q.isSuccessorProved, err = c.verifyCursor(shard, cursor, nil)
 	}
 	isOpen := false
 	for index := range q.claimingShards {

@@ -1,9 +1,11 @@
 package relay
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -28,17 +30,27 @@ func (r *Relay) DiscardSlices(now time.Time, source protocol.ShardID) {
 	r.earlyOffers = slices.DeleteFunc(r.earlyOffers, func(offer earlyOffer) bool { return offer.slice.Source.Header.Shard == source })
 }
 
-// AddStoredSlices verifies and buffers the slices of a block of this shard. It reports false while one does not fit.
-func (r *Relay) AddStoredSlices(stored []protocol.Slice) (isBuffered bool, _ error) {
+// GetBufferEnd returns the position that follows the credited and the buffered entries of source.
+func (r *Relay) GetBufferEnd(source protocol.ShardID) Position {
+	r.alignInboxes()
+	return r.inbound[source].getEnd()
+}
+
+// AddStoredSlice verifies and buffers a slice that no member has delivered. It ignores one that adds nothing or does not fit.
+func (r *Relay) AddStoredSlice(slice protocol.Slice) error {
 	committed, head := r.alignInboxes()
-	for _, slice := range stored {
-		channel := r.inbound[slice.Source.Header.Shard]
-		if r.config.IsAbandoned != nil && r.config.IsAbandoned(&slice.Source) {
-			continue
-		}
-		if err := channel.add(slice, committed, head); err != nil || channel.getEnd().isBefore(getEnd(&slice)) {
-			return false, err
-		}
-	}
-	return true, nil
+	return r.inbound[slice.Source.Header.Shard].add(slice, committed, head)
+}
+
+// GetSliceEnd returns the position that follows slice.
+func GetSliceEnd(slice *protocol.Slice) Position { return getEnd(slice) }
+
+// GetCursor returns the position that follows the entries of source that version has credited.
+func GetCursor(version *ledger.Version, source protocol.ShardID) Position {
+	return getCursor(version, source)
+}
+
+// ComparePositions orders positions as cmp.Compare does.
+func ComparePositions(first, second Position) int {
+	return cmp.Or(cmp.Compare(first.Epoch, second.Epoch), cmp.Compare(first.Index, second.Index))
 }

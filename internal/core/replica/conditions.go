@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/consensus"
@@ -33,7 +34,7 @@ func (r *Replica) ListConditions(now time.Time) (conditions []health.Condition) 
 	}
 	if engine.RestartErr != nil {
 		conditions = append(conditions, health.CodeRestartPending.NewCondition("%v", engine.RestartErr))
-	} else if err := r.checkSliceReplay(); err != nil && engine.Phase >= consensus.PhaseActive {
+	} else if err := cmp.Or(r.parentErr, r.checkSliceReplay()); err != nil && engine.Phase >= consensus.PhaseActive {
 		conditions = append(conditions, health.CodeRestartPending.NewCondition("%v", err))
 	}
 	if engine.IsDuplicate {

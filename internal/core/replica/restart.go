@@ -24,6 +24,11 @@ func (r *Replica) prepareRestart() (*consensus.Restart, error) {
 	case order.IssuedAt <= 0 || order.IssuedAt > consensus.MaxRestartTime:
 		return nil, fmt.Errorf("issued_at_us of the restart order is %d, expected 1 to %d", order.IssuedAt, int64(consensus.MaxRestartTime))
 	}
+	for _, shard := range order.StalledShards {
+		if err := shard.Validate(len(r.chain.GetCommitted().Channels)); err != nil {
+			return nil, fmt.Errorf("stalled_shards of the restart order: %w", err)
+		}
+	}
 	r.checker.RequireCursors(order)
 	view := consensus.GetRestartView(order.IssuedAt)
 	return &consensus.Restart{Epoch: order.Epoch, View: view, BlockView: order.BlockView, BlockHash: order.BlockHash}, nil
@@ -91,22 +96,13 @@ func (a *application) CheckRestart(now time.Time) error {
 		return err
 	}
 	head := a.chain.State().Head()
-	for index, own := range head.Channels {
-		switch shard := protocol.ShardID(index); {
-		case shard == head.Header.Shard:
-		case a.checker.GetCursor(shard) == nil:
-			return fmt.Errorf("it waits for shard %d to prove its cursor in a block after the order, and to record the order", shard)
-		case own.Inbox.Size > a.checker.GetCursor(shard).Outbox.Size:
-			return fmt.Errorf("it waits for shard %d, which lacks a block whose transfers this shard has credited", shard)
-		case a.config.AbandonedBranch != nil:
-			if err := a.checkAbandonedBranch(head, shard, a.checker.GetCursor(shard)); err != nil {
-				return err
-			}
-		case isCursorAhead(a.checker.GetCursor(shard), &own, head.Committee.Document.Epoch):
-			return fmt.Errorf("shard %d has accepted a certified block that is missing, and the shard does not continue without it", shard)
+	var firstErr error
+	for index := range head.Channels { // The requests to all shards run at once.
+		if shard := protocol.ShardID(index); shard != head.Header.Shard {
+			firstErr = cmp.Or(firstErr, a.checkChannel(now, head, shard))
 		}
 	}
-	return nil
+	return cmp.Or(a.checkAbandonedBranch(), firstErr)
 }
 
 // checkSliceSources refuses a proposal with a slice that a restart order of its shard may abandon.
@@ -117,10 +113,4 @@ func (a *application) checkSliceSources(proposed []protocol.Slice) error {
 		}
 	}
 	return nil
-}
-
-// isCursorAhead reports whether another shard's record of a channel rests on anything beyond this shard's own record and epoch.
-func isCursorAhead(remote, own *protocol.Channel, epoch uint64) bool {
-	hasOtherEntries := remote.Inbox.Size > own.Outbox.Size || (remote.Inbox.Size == own.Outbox.Size && remote.Inbox != own.Outbox)
-	return hasOtherEntries || remote.Acknowledged > own.Inbox.Size || remote.PeerEpoch > epoch
 }

@@ -42,7 +42,7 @@ var mutations = []mutation{
 	},
 	{
 		"restart without cursors", TagFinality, "internal/core/replica/restart.go",
-		"case shard == head.Header.Shard:", "case true:",
+		"shard != head.Header.Shard {", "false {",
 	},
 	{
 		"vote without its block", TagFinality, "internal/core/consensus/votelog_write.go",

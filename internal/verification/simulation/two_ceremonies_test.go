@@ -1,0 +1,90 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// disconnectHosts cuts hosts off until the result is called.
+func (s *shard) disconnectHosts(hosts ...*host) (reconnectHosts func()) {
+	isCutOff := true
+	s.network.addRule(disasterPeriod, func(from, to *host) time.Duration {
+		if isCutOff && (slices.Contains(hosts, from) || slices.Contains(hosts, to)) {
+			return dropMessage
+		}
+		return 0
+	})
+	return func() { isCutOff = false }
+}
+
+// revertDebitsThatOneNodeHasCredited rolls both shards back, apart from lost and the lagging validators of the second shard. s then
+// holds its ceremony, and its outbox grows beyond its former size.
+func (s *shard) revertDebitsThatOneNodeHasCredited(t *testing.T, lost *host, lagging ...*host) (reconnectNode func()) {
+	t.Helper()
+	destination := s.shards[1]
+	restored := slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return h == lost || slices.Contains(lagging, h) })
+	s.injectIsolation(time.Second)
+	s.RunFor(800 * time.Millisecond)
+	reconnectLagging := s.disconnectHosts(lagging...)
+	s.RunFor(100 * time.Millisecond)
+	backUpHosts(restored...)
+	s.RunFor(4 * time.Second)
+	reconnectNode = s.disconnectHosts(lost)
+	restoreDisks(restored...)
+	for _, h := range lagging {
+		h.restartProcess(time.Second)
+	}
+	reconnectLagging()
+	s.RunFor(5 * time.Second)
+	require.Greater(t, lost.getChannel(s.id).Inbox.Size, s.validators[0].getChannel(destination.id).Outbox.Size)
+	s.startCeremony(destination.id)
+	s.RunFor(3 * time.Second)
+	s.submitBurst()
+	s.RunFor(2 * time.Second)
+	require.Less(t, lost.getChannel(s.id).Inbox.Size, s.validators[0].getChannel(destination.id).Outbox.Size)
+	return reconnectNode
+}
+
+func TestLostNodeThatReturnsBetweenTwoCeremoniesCreatesNoMoney(t *testing.T) {
+	for name, selectHosts := range map[string]func(*shard) (lost *host, lagging []*host){
+		"ceremony":            func(s *shard) (*host, []*host) { return s.gateways[0], nil },
+		"complete logs again": func(s *shard) (*host, []*host) { return s.validators[3], s.validators[2:3] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startQuietWorld(t, 18, 24*time.Hour)
+			destination := s.shards[1]
+			lost, lagging := selectHosts(destination)
+			reconnectNode := s.revertDebitsThatOneNodeHasCredited(t, lost, lagging...)
+			inbox := s.validators[0].getChannel(destination.id).Inbox
+			require.Less(t, inbox.Size, lost.getChannel(s.id).Outbox.Size)
+			reconnectNode()
+			s.RunFor(4 * time.Second)
+			if lagging == nil {
+				destination.startCeremony()
+			}
+			s.RunFor(6 * time.Second)
+			first := destination.validators[0]
+			assert.Contains(t, first.describeConditions(), "has credited a transfer that shard 0 has reverted")
+			assert.Less(t, first.process.replica.Chain().GetCommitted().Header.Time, s.validators[0].restartOrder.IssuedAt)
+			assert.Equal(t, inbox, s.validators[0].getChannel(destination.id).Inbox, "those blocks may spend the credit")
+		})
+	}
+}
+
+func TestBothShardsContinueIfTheLostNodeReturnsAfterBothCeremonies(t *testing.T) {
+	t.Parallel()
+	s := startQuietWorld(t, 18, 24*time.Hour)
+	destination := s.shards[1]
+	reconnectNode := s.revertDebitsThatOneNodeHasCredited(t, destination.validators[3])
+	destination.startCeremony()
+	s.RunFor(3 * time.Second)
+	reconnectNode()
+	s.requireProgress(t, destination.validators[:3]...)
+	requireCreditedOutbox(t, s, destination, minBurstSize)
+	requireCreditedOutbox(t, destination, s, 1)
+}
