@@ -85,6 +85,7 @@ const (
 	ReasonSupplyLimit       // The issue exceeds Genesis.ComputeIssueLimit, or a total would exceed MaxAmount.
 	ReasonNodeKeyLimit      // The validator has MaxFormerNodeKeys former node keys.
 	ReasonReferenceUsed     // Another resolution of this shard has issued, or redeemed, with the same bank reference.
+	ReasonUnpayableFee      // The resolution raises the fee above what its submitter keeps.
 )
 
 var rejectionReasonNames = [...]string{
@@ -92,7 +93,7 @@ var rejectionReasonNames = [...]string{
 	"already_member", "key_in_use", "invalid_key_proof", "stake_limit", "insufficient_bond", "registry_full",
 	"not_approved", "resolution_expired", "resolution_nonce", "version_downgrade",
 	"daily_limit", "order_nonce", "order_expired", "frozen", "freezing_disabled", "supply_limit",
-	"node_key_limit", "reference_used",
+	"node_key_limit", "reference_used", "unpayable_fee",
 }
 
 func (r RejectionReason) String() string { return formatEnum(rejectionReasonNames[:], uint8(r)) }

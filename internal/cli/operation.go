@@ -40,6 +40,7 @@ var rejectionCauses = map[protocol.RejectionReason]string{
 	protocol.ReasonSupplyLimit:      "the shard's totals of issues and redemptions would exceed their limit",
 	protocol.ReasonNodeKeyLimit:     "the validator has changed its node key 64 times; leave, and have a new validator admitted",
 	protocol.ReasonReferenceUsed:    "another resolution of this shard has already booked this --reference",
+	protocol.ReasonUnpayableFee:     "the new fee exceeds the balance of --wallet, and a correction would cost that fee; check --fee",
 }
 
 // announceOperation returns the command's --key, if it has one, or else a new key. It shows the key before anything is signed, so

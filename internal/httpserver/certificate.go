@@ -25,9 +25,9 @@ func (f *CertificateFiles) Load() error {
 	certificate, err := f.readFiles()
 	if previous, now := f.current.Load(), time.Now(); err == nil && previous != nil && CheckValidity(previous, now) == nil {
 		err = CheckValidity(&certificate, now)
-		if findIssuer(&certificate) == nil && findIssuer(previous) != nil &&
-			bytes.Equal(certificate.Leaf.RawIssuer, previous.Leaf.RawIssuer) {
-			err = fmt.Errorf("%s lacks the certificate of its issuer, which the previous chain had", f.CertificatePath)
+		if findIssuer(&certificate) == nil && findIssuer(previous) != nil {
+			err = fmt.Errorf("%s lacks the certificate of its issuer, unlike the previous chain; append that certificate, even if it is a root",
+				f.CertificatePath)
 		}
 	}
 	if err == nil {

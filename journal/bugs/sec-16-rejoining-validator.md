@@ -15,3 +15,6 @@
 **Cost.** `join` after the first start changes `consensus.key`, so the backup must be replaced then.
 
 **Tests.** `TestProofOfAFormerValidatorSurvivesTheErasureOfItsOldKey`. The reproducer fails at 48128eb and passes now.
+
+**Again after a restore.** An independent test of the operator's tools at e29bc12 restored the two key files, which lack the lock file, and the fault returned. A proof now names the stored key
+only if the directory still has the vote log of `init`, has no lock file, and the genesis does not name the key. A whole copy of a joiner's directory from before its first start still looks unused.

@@ -13,3 +13,6 @@
 **Cost.** Removing the issuer on purpose needs a restart.
 
 **Tests.** `TestBrokenChainDoesNotReplaceAWorkingOne`. The reproducer fails at 48128eb and passes now.
+
+**Again with another issuer.** An independent test at e29bc12 renewed the leaf under a new intermediate, and the chain without it was loaded. Any chain that lacks its issuer is now refused
+if the previous one had its own. A leaf that a root has issued needs that root appended.

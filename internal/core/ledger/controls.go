@@ -108,7 +108,7 @@ func (e *execution) applyOrder(payload []byte) protocol.RejectionReason {
 }
 
 // applyResolution executes KindResolution or KindRedeem, and completes debit.
-func (e *execution) applyResolution(transaction *protocol.Transaction, debit *protocol.Receipt) protocol.RejectionReason {
+func (e *execution) applyResolution(senderIndex uint32, transaction *protocol.Transaction, debit *protocol.Receipt) protocol.RejectionReason {
 	var resolution protocol.Resolution
 	_ = codec.Decode(transaction.Payload, &resolution) // Validate has decoded the same bytes.
 	action := resolution.Action
@@ -117,10 +117,15 @@ func (e *execution) applyResolution(transaction *protocol.Transaction, debit *pr
 			return reason
 		}
 	}
-	recordsReference := action != nil && action.ChangesSupply() && !e.result.Block.Body.PrecedesVersion4()
-	// The repeat of an executed resolution is rejected for its nonce, so ReasonReferenceUsed always names another resolution.
-	if recordsReference && e.staking.GetRegistry().UnionNonces.CanUse(resolution.Nonce) && e.isReferenceUsed(action) {
+	registry, isVersion4 := e.staking.GetRegistry(), !e.result.Block.Body.PrecedesVersion4()
+	recordsReference := isVersion4 && action != nil && action.ChangesSupply()
+	switch parameters := resolution.Parameters; {
+	case !isVersion4 || !registry.UnionNonces.CanUse(resolution.Nonce): // The repeat of an executed resolution is rejected for its nonce.
+	case recordsReference && e.isReferenceUsed(action):
 		return protocol.ReasonReferenceUsed
+	// The correction of a fee costs that fee, so somebody must be able to pay it.
+	case parameters != nil && parameters.Fee > max(registry.Parameters.Fee, e.accounts.getRecord(senderIndex).balance-debit.Amount):
+		return protocol.ReasonUnpayableFee
 	}
 	reason := e.staking.ApplyResolution(&resolution, e.version.Header.Time)
 	if reason == protocol.ReasonNone && recordsReference {

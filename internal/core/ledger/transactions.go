@@ -136,7 +136,7 @@ func (e *execution) applyOperation(
 	case protocol.KindSetAccountKeys, protocol.KindSetQuorum:
 		e.setKeys(senderIndex, &transaction.TransactionContent)
 	case protocol.KindResolution, protocol.KindRedeem:
-		return e.applyResolution(transaction, debit)
+		return e.applyResolution(senderIndex, transaction, debit)
 	case protocol.KindOrder:
 		return e.applyOrder(transaction.Payload)
 	default:

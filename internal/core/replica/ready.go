@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/consensus"
@@ -49,7 +50,12 @@ func (r *Replica) lacksNextKey() bool {
 		key, _ := r.findReadyKeys(committed.Registry.FindValidator(r.self), committed.Committee.Document.Epoch)
 		return key == nil
 	}
-	if !committed.Registry.NeedsReady(r.self) || !isMissing() {
+	if !committed.Registry.NeedsReady(r.self) {
+		return false
+	}
+	// The node to which the validator moves announces the next key.
+	record := committed.Registry.FindValidator(r.self)
+	if cmp.Or(record.PendingNodeKey, record.NodeKey) != r.self || !isMissing() {
 		return false
 	}
 	r.loadReplacementKey()

@@ -22,13 +22,14 @@ func (r *Replica) isRetired(now time.Time) bool {
 	if record != nil && record.IsCandidate() {
 		return false
 	}
+	isExitFinal := (record == nil || record.Stake == 0) && !committed.Header.IsClosing()
 	if r.isTipRecent(now) {
-		return (record == nil || record.Stake == 0) && !committed.Header.IsClosing()
+		return isExitFinal
 	}
 	// Peers stop serving a validator one epoch after its exit. The directory is public, so it stays current.
 	newest := &r.directory.GetCommittee(committed.Header.Shard).Document
 	hasChainState := record != nil || committed.Header.Height > 0
-	knowsCurrentCommittee := newest.Epoch > committed.Header.Epoch && now.Before(newest.EndsAt.Time())
+	knowsCurrentCommittee := (isExitFinal || newest.Epoch > committed.Header.Epoch) && now.Before(newest.EndsAt.Time())
 	return hasChainState && knowsCurrentCommittee && !r.isLocalValidator(r.self)
 }
 
@@ -74,9 +75,8 @@ func (r *Replica) applyRetirement(now time.Time) {
 	}
 }
 
-// findRecordOfStoredKey returns this validator's record, or nil if the signer lacks its consensus key. The key file is then newer
-// than the committed state, or is already erased.
-func (r *Replica) findRecordOfStoredKey() *protocol.Validator {
+// findRegistration returns the record under which this node has had a consensus key, or nil.
+func (r *Replica) findRegistration() *protocol.Validator {
 	committed := r.chain.State().Committed()
 	record := committed.Registry.FindValidator(r.self)
 	if record == nil && r.ejection.isEjected { // The boundary that forfeited its bond has deleted its record.
@@ -87,34 +87,57 @@ func (r *Replica) findRecordOfStoredKey() *protocol.Validator {
 	if record == nil && stored != nil && slices.ContainsFunc(committed.Registry.Validators, hasMoved) { // Another node has its record.
 		record = &protocol.Validator{NodeKey: r.self, ConsensusKey: stored.PublicKey()}
 	}
-	if record == nil || record.NodeKey != r.self ||
-		r.config.Signer.FindConsensusKey(record.ConsensusKey, committed.Committee.Document.Epoch) == nil {
+	if record == nil || record.NodeKey != r.self || record.ConsensusKey == (protocol.PublicKey{}) {
 		return nil
 	}
 	return record
 }
 
+// findStoredKey returns the newest consensus key of record that the signer holds. Without one, the key file is newer than the
+// committed state, or is already erased.
+func (r *Replica) findStoredKey(record *protocol.Validator, includesPending bool) (key protocol.PublicKey, isFound bool) {
+	signer, epoch := r.config.Signer, r.chain.State().Committed().Committee.Document.Epoch
+	if includesPending && signer.FindConsensusKey(record.PendingConsensusKey, epoch) != nil {
+		return record.PendingConsensusKey, true
+	}
+	return record.ConsensusKey, signer.FindConsensusKey(record.ConsensusKey, epoch) != nil
+}
+
 // isErasurePending reports whether a retired validator still stores a key that it must erase.
-func (r *Replica) isErasurePending() bool { return r.findRecordOfStoredKey() != nil }
+func (r *Replica) isErasurePending() bool {
+	record := r.findRegistration()
+	if record == nil {
+		return false
+	}
+	_, isFound := r.findStoredKey(record, record.Stake > 0)
+	return isFound || r.config.Signer.StoredConsensusKey() != nil
+}
 
 // eraseRetiredKeys erases the consensus keys that finalized state has superseded. The next call repeats a failed erasure.
 func (r *Replica) eraseRetiredKeys(now time.Time) {
-	committed, signer, record := r.chain.State().Committed(), r.config.Signer, r.findRecordOfStoredKey()
-	epoch := committed.Committee.Document.Epoch
+	committed, signer, record := r.chain.State().Committed(), r.config.Signer, r.findRegistration()
+	if record == nil {
+		return
+	}
+	// An old tip alone proves nothing: the validator may have registered again since.
+	isRetired, epoch := r.isRetired(now), committed.Committee.Document.Epoch
+	isRefused := isRetired && !r.isTipRecent(now) && r.syncer.IsRefusedBySuccessors()
+	// The pending key of a state in which it was still a member took effect before the exit.
+	key, isFound := r.findStoredKey(record, isRefused && record.Stake > 0)
 	var err error
 	switch {
-	case record == nil:
-		return
-	// An old tip alone proves nothing: the validator may have registered the same key again since.
-	case r.isRetired(now) && (r.isTipRecent(now) || r.syncer.IsRefusedBySuccessors()):
-		if err = signer.EraseKeysBefore(record.ConsensusKey, epoch); err == nil {
+	case isRefused || (isFound && isRetired && r.isTipRecent(now)):
+		if isFound {
+			err = signer.EraseKeysBefore(key, epoch)
+		}
+		if err == nil && signer.StoredConsensusKey() != nil {
 			err = signer.EraseConsensusKeys()
 		}
 	// Until a block follows the closing one, a power loss can take its only certificate, and the old key must sign again.
-	case committed.Header.IsClosing():
+	case !isFound || committed.Header.IsClosing():
 		return
 	default:
-		err = signer.EraseKeysBefore(record.ConsensusKey, epoch)
+		err = signer.EraseKeysBefore(key, epoch)
 	}
 	if err != nil && r.erasureErr == nil {
 		r.config.Logger.Error("cannot erase a retired consensus key", "error", err)

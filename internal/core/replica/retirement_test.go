@@ -97,3 +97,34 @@ func TestReadmittedValidatorErasesItsKey(t *testing.T) {
 	_, hasKey := startAtTip(t, reference, 1)
 	require.False(t, hasKey)
 }
+
+func TestValidatorStaysRetiredWhileItsTipAgesInTheCurrentEpoch(t *testing.T) {
+	reference := ledgertest.NewNetwork(ledgertest.Options{ShardCount: 1, Stakes: []uint64{10, 10, 10, 10, 10}}).NewChain(t, 0)
+	reference.ReplaceMembers(1)
+	reference.CloseEpoch(reference.SignAllReady()...)
+	reference.AppendBlock(protocol.Body{})
+	r := newReplicaAtTip(t, reference, 1, vfs.NewMem())
+	require.True(t, r.isRetired(r.chain.GetCommitted().Header.Time.Time().Add(2*maxTipAge)))
+}
+
+func TestRetiredValidatorWithANewerKeyThanItsStateHasAnErasurePending(t *testing.T) {
+	reference := ledgertest.NewNetwork(ledgertest.Options{ShardCount: 1}).NewChain(t, 0)
+	r := newReplicaAtTip(t, reference, 1, vfs.NewMem())
+	replacement, err := r.config.Signer.CreateReplacementKey()
+	require.NoError(t, err)
+	require.NoError(t, r.config.Signer.EraseKeysBefore(replacement.PublicKey(), 0))
+	require.True(t, r.isErasurePending())
+	r.eraseRetiredKeys(r.chain.GetCommitted().Header.Time.Time())
+	require.Equal(t, replacement.PublicKey(), r.config.Signer.StoredConsensusKey().PublicKey(), "no peer has refused the validator")
+}
+
+func TestMovingValidatorLacksNoKeyOnItsOldNode(t *testing.T) {
+	reference := ledgertest.NewNetwork(ledgertest.Options{ShardCount: 1}).NewChain(t, 0)
+	network, owner := reference.Network, reference.GetAccount(0)
+	for _, nodeIndex := range []int{7, 1} {
+		proof := protocol.NewKeyProof(network.ID, owner.Address, network.GetNodeKey(0, nodeIndex), network.GetConsensusKey(0, 7))
+		change := protocol.NewChangeValidatorKeysOperation(network.GetNodeKey(0, 1).PublicKey(), proof)
+		require.Zero(t, reference.AppendTransactions(reference.SignOperation(owner, change)).Receipts[0].Reason)
+		require.Equal(t, nodeIndex == 1, newReplicaAtTip(t, reference, 1, vfs.NewMem()).lacksNextKey())
+	}
+}

@@ -3,11 +3,13 @@ package provision
 import (
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/config/genesis"
+	"github.com/nalora/nalora/internal/core/consensus"
 	"github.com/nalora/nalora/internal/node/keys"
 	"github.com/nalora/nalora/protocol"
 )
@@ -25,12 +27,23 @@ func ProveKeys(settings *config.Node, owner protocol.Address, needsNewKey bool) 
 		return proof, err
 	}
 	consensusKey := signer.StoredConsensusKey()
-	// A validator that has run before may still have to erase its stored key, because it retired while it was stopped.
-	_, lockErr := os.Stat(filepath.Join(settings.SignerDirectory, config.LockFileName))
-	if consensusKey == nil || needsNewKey || lockErr == nil || signer.HasReplacementKey() {
+	if consensusKey == nil || needsNewKey || signer.HasReplacementKey() || !isUnused(settings, loaded, consensusKey.PublicKey()) {
 		if consensusKey, err = signer.CreateReplacementKey(); err != nil {
 			return proof, err
 		}
 	}
 	return protocol.NewKeyProof(loaded.ComputeNetworkID(), owner, signer.NodeKey(), consensusKey), nil
+}
+
+// isUnused reports whether the signer directory is as `init` left it, and no committee has had its consensusKey. Any other key may
+// belong to a validator that retired while it was stopped, and is then erased at the next start. A restored backup lacks the vote log.
+func isUnused(settings *config.Node, loaded *protocol.Genesis, consensusKey protocol.PublicKey) bool {
+	_, lockErr := os.Stat(filepath.Join(settings.SignerDirectory, config.LockFileName))
+	_, logErr := os.Stat(filepath.Join(settings.SignerDirectory, consensus.LogFileName))
+	isInGenesis := func(shard protocol.GenesisShard) bool {
+		return slices.ContainsFunc(shard.Validators, func(validator protocol.GenesisValidator) bool {
+			return validator.ConsensusKey == consensusKey
+		})
+	}
+	return lockErr != nil && logErr == nil && !slices.ContainsFunc(loaded.Shards, isInGenesis)
 }

@@ -10,7 +10,9 @@ import (
 
 	"github.com/nalora/nalora/internal/cli/operator/provision"
 	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/core/consensus"
 	"github.com/nalora/nalora/internal/node/keys"
+	"github.com/nalora/nalora/protocol"
 )
 
 func TestRotationNamesNoKeyThatAnEarlierCopyOfTheSignerDirectoryHolds(t *testing.T) {
@@ -33,15 +35,30 @@ func TestRotationNamesNoKeyThatAnEarlierCopyOfTheSignerDirectoryHolds(t *testing
 }
 
 func TestProofOfAFormerValidatorSurvivesTheErasureOfItsOldKey(t *testing.T) {
-	c := newCeremony(t)
-	_, err := c.generate(t, "output")
-	require.NoError(t, err)
-	settings := c.loadNode(t, "alpha", "alpha")
-	require.NoError(t, os.WriteFile(filepath.Join(settings.SignerDirectory, config.LockFileName), nil, 0o600))
-	proof, err := provision.ProveKeys(settings, newAddress(0, 0), false)
-	require.NoError(t, err)
-	signer, err := keys.LoadSigner(vfs.Default, settings.SignerDirectory)
-	require.NoError(t, err)
-	require.NoError(t, signer.EraseConsensusKeys())
-	require.NotNil(t, signer.FindConsensusKey(proof.ConsensusKey, 0))
+	for name, test := range map[string]struct {
+		isInGenesis, hasRun, isRestored bool
+	}{"has run": {hasRun: true}, "restored": {isRestored: true}, "in the genesis": {isInGenesis: true}, "new": {}} {
+		c := newCeremony(t)
+		_, err := c.generate(t, "output")
+		require.NoError(t, err)
+		settings := c.loadNode(t, "alpha", "alpha")
+		if !test.isInGenesis {
+			settings.SignerDirectory = filepath.Join(t.TempDir(), "signer")
+			require.NoError(t, provision.CreateValidatorSigner(
+				vfs.Default, settings.SignerDirectory, protocol.GeneratePrivateKey(), protocol.GeneratePrivateKey()))
+		}
+		if test.hasRun {
+			require.NoError(t, os.WriteFile(filepath.Join(settings.SignerDirectory, config.LockFileName), nil, 0o600))
+		}
+		if test.isRestored {
+			require.NoError(t, os.RemoveAll(filepath.Join(settings.SignerDirectory, consensus.LogFileName)))
+		}
+		proof, err := provision.ProveKeys(settings, newAddress(0, 0), false)
+		require.NoError(t, err)
+		signer, err := keys.LoadSigner(vfs.Default, settings.SignerDirectory)
+		require.NoError(t, err)
+		require.Equal(t, name == "new", signer.StoredConsensusKey().PublicKey() == proof.ConsensusKey, name)
+		require.NoError(t, signer.EraseConsensusKeys())
+		require.Equal(t, name != "new", signer.FindConsensusKey(proof.ConsensusKey, 0) != nil, name)
+	}
 }

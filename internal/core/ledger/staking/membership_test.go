@@ -144,6 +144,7 @@ func TestFormerMemberJoinsAgainWithItsNodeKey(t *testing.T) {
 	f.applyOperation(protocol.NewLeaveOperation(f.getNodeKey(0)))
 	require.NotContains(t, f.closeEpoch(1, 2, 3, 4), 0)
 	f.applyOperation(f.approveAdmission(0))
+	f.requireReason(protocol.ReasonNotRegistered, protocol.NewBondOperation(f.getNodeKey(0), 7))
 	f.applyOperation(protocol.NewRegisterOperation(f.proveKeys(0, 9), 7))
 	require.Equal(t, uint64(7), f.closeEpoch(0)[0])
 	require.Equal(t, uint64(17), f.getValidator(0).SumLocked())

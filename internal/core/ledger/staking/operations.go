@@ -43,7 +43,9 @@ func (t *Transition) applyOwnerOperation(
 		return t.registerValidator(validator, proof, transaction.Amount)
 	case kind == protocol.KindLeave:
 		revokeAdmission(t.modifyValidator(validator))
-	case validator.ConsensusKey == protocol.PublicKey{}:
+	case validator.ConsensusKey == protocol.PublicKey{},
+		// A former member has erased its consensus key, so it returns only with a key proof.
+		kind == protocol.KindBond && validator.Stake == 0 && !validator.IsCandidate() && !t.precedesVersion4:
 		return protocol.ReasonNotRegistered
 	case kind == protocol.KindChangeValidatorKeys:
 		return t.changeKeys(validator, proof)

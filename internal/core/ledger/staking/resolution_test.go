@@ -172,6 +172,15 @@ func TestNodeKeyChangesEndBeforeAFormerKeyIsForgotten(t *testing.T) {
 	require.NotContains(t, f.closeEpoch(1, 2, 3, 4), 0)
 }
 
+func TestFeeThatItsSubmitterCannotPayIsRejected(t *testing.T) {
+	f := newFixture(t)
+	parameters := f.State.Head().Registry.Parameters
+	parameters.Fee = f.GetBalance(f.owner.Address) + 1
+	f.requireReason(protocol.ReasonUnpayableFee, f.approveResolution(protocol.ResolutionContent{Parameters: &parameters}))
+	parameters.Fee /= 2
+	f.applyOperation(f.approveResolution(protocol.ResolutionContent{Parameters: &parameters}))
+}
+
 func TestBankReferenceIsBookedOnce(t *testing.T) {
 	f := newFixture(t)
 	submitAction := func(kind protocol.ActionKind, accountIndex int, reference string) string {

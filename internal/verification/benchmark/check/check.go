@@ -35,6 +35,9 @@ type Verdict struct {
 	Facts      int64    `json:"facts"` // The number of comparisons made.
 	Violations int64    `json:"violations"`
 	Examples   []string `json:"examples,omitempty"` // The first violations.
+	// Undecided counts the facts that miss the promise for a cause that it may not cover, or whose outcome is unknown.
+	Undecided      int64  `json:"undecided"`
+	FirstUndecided string `json:"first_undecided,omitempty"`
 }
 
 // fails counts one fact, and reports whether it is a violation, which the caller then describes.
@@ -51,19 +54,36 @@ func (v *Verdict) addViolation(format string, arguments ...any) {
 	}
 }
 
+func (v *Verdict) addUndecided(format string, arguments ...any) {
+	if v.Undecided++; v.Undecided == 1 {
+		v.FirstUndecided = fmt.Sprintf(format, arguments...)
+	}
+}
+
+// checkWait counts one wait. It is undecided if it exceeds bound by at most allowance, and a violation beyond that.
+func (v *Verdict) checkWait(waitMicros int64, bound, allowance time.Duration, describeWait func() string) {
+	switch {
+	case !v.fails(waitMicros <= bound.Microseconds()):
+	case waitMicros <= (bound + allowance).Microseconds():
+		v.addUndecided("%s; the bound is %s, and a backlog, a faulty gateway or losses can explain %s more", describeWait(), bound, allowance)
+	default:
+		v.addViolation("%s; the bound is %s, with an allowance of %s", describeWait(), bound, allowance)
+	}
+}
+
 // CheckPromises returns the verdict on each tag.
 func CheckPromises(h *history.History) map[string]*Verdict {
 	verdicts := map[string]*Verdict{}
 	for _, tag := range Tags {
 		verdicts[tag] = &Verdict{Held: true}
 	}
-	ledger := newLedger(h)
+	ledger, queues := newLedger(h), buildQueues(h)
 	checkFinality(h, verdicts[Finality])
 	checkExactlyOnce(h, ledger, verdicts[ExactlyOnce])
-	checkLiveness(h, verdicts[Liveness])
+	checkLiveness(h, queues, verdicts[Liveness])
 	checkThreshold(h, verdicts[Threshold])
 	checkLightClient(h, ledger, verdicts[LightClient])
-	checkIsolation(h, verdicts[Isolation])
+	checkIsolation(h, queues, verdicts[Isolation])
 	return verdicts
 }
 

@@ -20,6 +20,7 @@ func TestEveryPromiseHoldsInTheIdealRun(t *testing.T) {
 	for tag, verdict := range verdicts {
 		assert.True(t, verdict.Held, "%s: %v", tag, verdict.Examples)
 		assert.Positive(t, verdict.Facts, tag)
+		assert.Zero(t, verdict.Undecided, tag)
 	}
 }
 
@@ -74,10 +75,17 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		{"one unit lost", check.ExactlyOnce, "account 0 changed", func(h *history.History) { h.FinalBalances[0].BalanceChange-- }},
 		{"missing balance", check.ExactlyOnce, "account 0 has no", func(h *history.History) { h.FinalBalances = h.FinalBalances[1:] }},
 		{
-			"debit without credit", check.ExactlyOnce, "was debited", func(h *history.History) {
-				h.Outcomes[ideal.RowIntoStall].Result = record.ResultUnknown
+			"debit reported as refused", check.ExactlyOnce, "was debited", func(h *history.History) {
+				h.Outcomes[ideal.RowIntoStall].Result = record.ResultRefused
 			},
 		},
+		{"debit without credit", check.ExactlyOnce, "account 1 has lost a credit", func(h *history.History) {
+			h.Outcomes[ideal.RowCrossShard].Result, h.Outcomes[ideal.RowRetry].Result = record.ResultUnknown, record.ResultUnknown
+			h.FinalBalances[1].BalanceChange -= 20
+		}},
+		{"settled transfer that no channel credited", check.ExactlyOnce, "1 were credited", func(h *history.History) {
+			editShard(h, 1, func(node *record.Node) { node.Channels.InboxSizes[0]-- })
+		}},
 		{"settled transfer reported as refused", check.ExactlyOnce, "changed by", func(h *history.History) {
 			h.Outcomes[ideal.RowDuringStall] = h.Outcomes[ideal.RowBadSignature]
 		}},
@@ -161,6 +169,10 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 				h.Outcomes[ideal.RowDuringStall].FinalMicros = ideal.StallEnd
 			},
 		},
+		{"late transfer beside a timely one", check.Isolation, "row 0 from shard 0 to shard 0", func(h *history.History) {
+			h.Rows[ideal.RowOverdraft].Amount, h.Outcomes[ideal.RowOverdraft].Result = 1, record.ResultSettled
+			h.Outcomes[ideal.RowSameShard].FinalMicros = 7*ideal.Second + 1000
+		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			h := ideal.New(t)
@@ -185,6 +197,15 @@ func TestUnknownResultLeavesOnlyItsOwnAmountUncertain(t *testing.T) {
 	assert.True(t, check.CheckPromises(h)[check.ExactlyOnce].Held)
 	h.FinalBalances[5].BalanceChange++
 	assert.False(t, check.CheckPromises(h)[check.ExactlyOnce].Held)
+}
+
+func TestUnfinishedTransferIsUndecidedAndViolatesLiveness(t *testing.T) {
+	h := ideal.New(t)
+	h.Outcomes[ideal.RowIntoStall].Result = record.ResultUnknown
+	verdicts := check.CheckPromises(h)
+	assert.True(t, verdicts[check.ExactlyOnce].Held, verdicts[check.ExactlyOnce].Examples)
+	assert.Contains(t, verdicts[check.ExactlyOnce].FirstUndecided, "row 6 is unfinished")
+	assert.False(t, verdicts[check.Liveness].Held)
 }
 
 func TestLostCommitLogsAreNoFork(t *testing.T) {

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,9 +18,9 @@ const (
 
 // checkIsolation requires every route between undisturbed shards to keep settling, whatever happens to
 // other shards and however many wallets are served: within maxRouteSilence of each valid transfer's
-// scheduled time, a client verifies that transfer or another on the same route. A queue that is merely
-// long does not violate this; the report's percentiles show it.
-func checkIsolation(h *history.History, verdict *Verdict) {
+// scheduled time, a client verifies that transfer's result. A backlog can leave that undecided, but some
+// transfer on the same route must then settle.
+func checkIsolation(h *history.History, queues []queue, verdict *Verdict) {
 	settledTimes := map[route][]int64{}
 	for index := range h.Rows {
 		if h.IsDistinct(index) && h.Outcomes[index].Result == record.ResultSettled {
@@ -37,7 +38,8 @@ func checkIsolation(h *history.History, verdict *Verdict) {
 	}
 	for index := range h.Rows {
 		source, destination := h.GetRoute(index)
-		scheduled, maxSilence := h.Rows[index].OffsetMicros, maxRouteSilence+computeLinkDelay(h, index)
+		linkDelay, allowance := computeLinkDelay(h, index)
+		scheduled, maxSilence := h.Rows[index].OffsetMicros, maxRouteSilence+linkDelay+allowance
 		window := history.Interval{
 			BeginMicros: scheduled - recoveryTime.Microseconds(),
 			EndMicros:   scheduled + maxSilence.Microseconds(),
@@ -51,6 +53,24 @@ func checkIsolation(h *history.History, verdict *Verdict) {
 		if verdict.fails(position < len(times) && times[position] <= window.EndMicros) {
 			verdict.addViolation("row %d: nothing settled from shard %d to shard %d in the %s after %s, and neither was disturbed",
 				index, source, destination, maxSilence, formatMicros(scheduled))
+			continue
 		}
+		outcome := &h.Outcomes[index]
+		finalMicros := outcome.FinalMicros
+		if finalMicros == record.Never {
+			finalMicros = h.EndMicros
+		}
+		window.EndMicros = finalMicros
+		if slices.ContainsFunc(disturbances[source], window.Overlaps) || slices.ContainsFunc(disturbances[destination], window.Overlaps) {
+			finalMicros = min(finalMicros, scheduled+maxSilence.Microseconds()+1) // A later disturbance explains the rest of the wait.
+		}
+		allowance += queues[source].computeDelay(scheduled)
+		if source != destination && outcome.DebitedMicros != record.Never {
+			allowance += queues[destination].computeDelay(outcome.DebitedMicros)
+		}
+		verdict.checkWait(finalMicros-scheduled, maxRouteSilence+linkDelay, allowance, func() string {
+			return fmt.Sprintf("row %d from shard %d to shard %d had no result from %s to %s, and neither was disturbed",
+				index, source, destination, formatMicros(scheduled), formatMicros(finalMicros))
+		})
 	}
 }

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"fmt"
 	"iter"
 	"slices"
 	"sort"
@@ -22,7 +23,7 @@ const (
 
 // checkLiveness requires certificates, and a result for each valid transfer, within the bound while a shard is online.
 // Every fault has ended before the drain, so it also requires a result for every well-formed submission.
-func checkLiveness(h *history.History, verdict *Verdict) {
+func checkLiveness(h *history.History, queues []queue, verdict *Verdict) {
 	for _, shard := range h.Shards {
 		checkCertificationGaps(shard, verdict)
 	}
@@ -31,28 +32,28 @@ func checkLiveness(h *history.History, verdict *Verdict) {
 			verdict.addViolation("row %d, scheduled at %s, has no result after the drain", index, formatMicros(h.Rows[index].OffsetMicros))
 		}
 	}
-	queues := buildQueues(h)
 	for wait := range listWaits(h) {
-		wait.bound += queues[wait.shard].computeDelay(wait.BeginMicros) + computeLinkDelay(h, wait.rowIndex)
-		if verdict.fails(wait.ComputeLength() <= wait.bound.Microseconds()) {
-			verdict.addViolation("row %d waited for its %s from %s to %s, while shard %d was online; the bound is %s",
-				wait.rowIndex, wait.step, formatMicros(wait.BeginMicros), formatMicros(wait.EndMicros), wait.shard, wait.bound)
-		}
+		linkDelay, lossAllowance := computeLinkDelay(h, wait.rowIndex)
+		allowance := wait.allowance + queues[wait.shard].computeDelay(wait.BeginMicros) + lossAllowance
+		verdict.checkWait(wait.ComputeLength(), wait.bound+linkDelay, allowance, func() string {
+			return fmt.Sprintf("row %d waited for its %s from %s to %s, while shard %d was online",
+				wait.rowIndex, wait.step, formatMicros(wait.BeginMicros), formatMicros(wait.EndMicros), wait.shard)
+		})
 	}
 }
 
-// computeLinkDelay returns the time that the client of the row at index can spend on its own link, which no promise covers. A phone
-// needs three round trips, for TCP, TLS and its request. Losses have no bound, so such a phone only needs a result by the run's end.
-func computeLinkDelay(h *history.History, index int) time.Duration {
+// computeLinkDelay returns the time that the client of the row at index spends on its own link, which no promise covers. A phone
+// needs three round trips, for TCP, TLS and its request. Losses have no bound, so they leave any longer wait undecided.
+func computeLinkDelay(h *history.History, index int) (linkDelay, lossAllowance time.Duration) {
 	const phoneRoundTrips = 3
-	switch settings := &h.Scenario.Load; {
-	case !h.Rows[index].IsPhone:
-		return 0
-	case settings.PhoneLoss > 0:
-		return time.Duration(h.EndMicros) * time.Microsecond
-	default:
-		return phoneRoundTrips * settings.PhoneRoundTrip.Duration
+	settings := &h.Scenario.Load
+	if !h.Rows[index].IsPhone {
+		return 0, 0
 	}
+	if settings.PhoneLoss > 0 {
+		lossAllowance = time.Duration(h.EndMicros) * time.Microsecond
+	}
+	return phoneRoundTrips * settings.PhoneRoundTrip.Duration, lossAllowance
 }
 
 func checkCertificationGaps(shard *history.Shard, verdict *Verdict) {
@@ -119,6 +120,7 @@ type transferWait struct {
 	rowIndex, shard int
 	step            string
 	bound           time.Duration
+	allowance       time.Duration // For the failovers from faulty gateways.
 }
 
 // listWaits yields the waits for each debit from its scheduled time, and for each credit on another shard from its debit.
@@ -132,7 +134,7 @@ func listWaits(h *history.History) iter.Seq[transferWait] {
 		shard := h.Shards[wait.shard]
 		faultyCount := findMaximum(shard, wait.Interval, func(condition *history.Condition) int { return condition.FaultyGatewayCount })
 		for online := range subtractOutages(wait.Interval, outages[path]) {
-			wait.Interval, wait.bound = online, computeBound(shard, online)+time.Duration(faultyCount)*failoverTimeout
+			wait.Interval, wait.bound, wait.allowance = online, computeBound(shard, online), time.Duration(faultyCount)*failoverTimeout
 			if !yield(wait) {
 				return false
 			}

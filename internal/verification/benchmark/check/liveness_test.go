@@ -82,6 +82,8 @@ func TestLivenessBoundsTheWaitOfEachTransfer(t *testing.T) {
 			h.Analyze()
 			verdict := check.CheckPromises(h)[check.Liveness]
 			require.Equal(t, test.isHeld, verdict.Held, verdict.Examples)
+			isUndecided := name == "failover from a gateway" || name == "burst above the peak load"
+			require.Equal(t, isUndecided, verdict.Undecided > 0, verdict.FirstUndecided)
 		})
 	}
 }

@@ -42,7 +42,10 @@ func buildQueues(h *history.History) []queue {
 // on the shard and on the reference server: neither a high rate that the shard sustains nor a slow shard extends a bound.
 func (q *queue) computeDelay(beginMicros int64) time.Duration {
 	begunCount, _ := slices.BinarySearch(q.beginMicros, beginMicros+1)
+	if begunCount == 0 {
+		return 0
+	}
 	endedCount, _ := slices.BinarySearch(q.endMicros, beginMicros+1)
 	delayMicros := min(int64(begunCount-endedCount)*serviceMicros, q.referenceEndMicros[begunCount-1]-beginMicros)
-	return time.Duration(delayMicros) * time.Microsecond
+	return time.Duration(max(0, delayMicros)) * time.Microsecond
 }

@@ -8,7 +8,7 @@ var promiseDescriptions = map[string]string{
 	check.Finality:    "A certified block is never replaced, and a verified result never changes.",
 	check.ExactlyOnce: "No transfer pays twice, each debit has its credit, and the final balances equal the sum of the results.",
 	check.Liveness: "While a shard has a quorum, it certifies a block and executes each valid transfer within 3 s. " +
-		"A backlog, slow links or a faulty gateway extend that bound.",
+		"A longer wait is undecided if a backlog, losses or a faulty gateway can explain it.",
 	check.Threshold:   "Each certificate has more than 2/3 of the stake, so a shard without that quorum certifies nothing.",
 	check.LightClient: "Each balance that a wallet accepts is the true one at a block that is at most 10 s old.",
 	check.Isolation:   "Transfers between undisturbed shards keep settling, whatever happens to other shards.",
@@ -18,7 +18,7 @@ var promiseDescriptions = map[string]string{
 type promise struct {
 	*check.Verdict
 	Tag, Description string
-	Status           string // "held", "violated", or "untested" if the run yielded no fact to check.
+	Status           string // "held", "violated", "undecided", or "untested" if the run yielded no fact to check.
 }
 
 func (r *Report) listPromises() (promises []promise) {
@@ -26,6 +26,8 @@ func (r *Report) listPromises() (promises []promise) {
 		current := promise{Verdict: r.Promises[tag], Tag: tag, Description: promiseDescriptions[tag], Status: "held"}
 		if !current.Held {
 			current.Status = "violated"
+		} else if current.Undecided > 0 {
+			current.Status = "undecided"
 		} else if current.Facts == 0 {
 			current.Status = "untested"
 		}
