@@ -26,7 +26,7 @@ func (f *CertificateFiles) Load() error {
 	if previous, now := f.current.Load(), time.Now(); err == nil && previous != nil && CheckValidity(previous, now) == nil {
 		err = CheckValidity(&certificate, now)
 		if findIssuer(&certificate) == nil && findIssuer(previous) != nil {
-			err = fmt.Errorf("%s lacks the certificate of its issuer, unlike the previous chain; append that certificate, even if it is a root",
+			err = fmt.Errorf("%s lacks the certificate of its issuer, unlike the previous chain; append it, even if it is a root",
 				f.CertificatePath)
 		}
 	}

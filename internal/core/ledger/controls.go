@@ -108,7 +108,9 @@ func (e *execution) applyOrder(payload []byte) protocol.RejectionReason {
 }
 
 // applyResolution executes KindResolution or KindRedeem, and completes debit.
-func (e *execution) applyResolution(senderIndex uint32, transaction *protocol.Transaction, debit *protocol.Receipt) protocol.RejectionReason {
+func (e *execution) applyResolution(
+	senderIndex uint32, transaction *protocol.Transaction, debit *protocol.Receipt,
+) protocol.RejectionReason {
 	var resolution protocol.Resolution
 	_ = codec.Decode(transaction.Payload, &resolution) // Validate has decoded the same bytes.
 	action := resolution.Action

@@ -65,7 +65,8 @@ func (v *Verdict) checkWait(waitMicros int64, bound, allowance time.Duration, de
 	switch {
 	case !v.fails(waitMicros <= bound.Microseconds()):
 	case waitMicros <= (bound + allowance).Microseconds():
-		v.addUndecided("%s; the bound is %s, and a backlog, a faulty gateway or losses can explain %s more", describeWait(), bound, allowance)
+		v.addUndecided("%s; the bound is %s, and a backlog, a faulty gateway or losses can explain %s more",
+			describeWait(), bound, allowance)
 	default:
 		v.addViolation("%s; the bound is %s, with an allowance of %s", describeWait(), bound, allowance)
 	}

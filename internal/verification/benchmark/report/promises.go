@@ -24,11 +24,12 @@ type promise struct {
 func (r *Report) listPromises() (promises []promise) {
 	for _, tag := range check.Tags {
 		current := promise{Verdict: r.Promises[tag], Tag: tag, Description: promiseDescriptions[tag], Status: "held"}
-		if !current.Held {
+		switch {
+		case !current.Held:
 			current.Status = "violated"
-		} else if current.Undecided > 0 {
+		case current.Undecided > 0:
 			current.Status = "undecided"
-		} else if current.Facts == 0 {
+		case current.Facts == 0:
 			current.Status = "untested"
 		}
 		promises = append(promises, current)

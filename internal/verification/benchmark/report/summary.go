@@ -100,11 +100,12 @@ func (w summaryWriter) printResources(r *Resources) {
 
 func (w summaryWriter) printVerdicts(r *Report) {
 	for _, verdict := range r.listPromises() {
-		if verdict.Held && verdict.Undecided > 0 {
+		switch {
+		case verdict.Held && verdict.Undecided > 0:
 			w.printLine(verdict.Tag, "UNDECIDED (%d of %d facts), first: %s", verdict.Undecided, verdict.Facts, verdict.FirstUndecided)
-		} else if verdict.Held {
+		case verdict.Held:
 			w.printLine(verdict.Tag, "%s (%d facts)", verdict.Status, verdict.Facts)
-		} else {
+		default:
 			w.printLine(verdict.Tag, "VIOLATED (%d of %d facts), first: %s", verdict.Violations, verdict.Facts, verdict.Examples[0])
 		}
 	}
