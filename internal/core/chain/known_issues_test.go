@@ -17,7 +17,6 @@ import (
 	"github.com/nalora/nalora/internal/storage/store/storetest"
 	"github.com/nalora/nalora/internal/testnet/knownissue"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 func TestKnownIssueDamagedCheckpointStopsNode(t *testing.T) {
@@ -50,38 +49,6 @@ func TestKnownIssueNonceGapsExceedMemoryLimit(t *testing.T) {
 	}
 	consecutiveBytes := measureStateBytes(1)
 	assert.Less(knownissue.ExpectFailure(t), (measureStateBytes(nonceStep)-consecutiveBytes)/accountCount, int64(budgetedAccountBytes))
-}
-
-func TestKnownIssueSnapshotSizeIsOverestimated(t *testing.T) {
-	reference := ledgertest.NewNetwork(ledgertest.Options{AccountCount: 5000}).NewChain(t, 0)
-	reference.AppendTransactions()
-	source, snapshotBytes := chaintest.NewNode(t, reference, chain.Config{}), 0
-	source.AdvanceToTip()
-	require.NoError(t, restoreResponses(chaintest.NewNode(t, reference, chain.Config{}), func(request chain.PartRequest) chain.PartList {
-		parts := readParts(t, source, request)
-		snapshotBytes += len(codec.Encode(&parts))
-		return parts
-	}))
-	assert.Less(knownissue.ExpectFailure(t), source.EstimateSnapshotBytes(), uint64(snapshotBytes*3/2))
-}
-
-func TestKnownIssueSnapshotDownloadEndsUnderLoad(t *testing.T) {
-	const pinnedRecords = 100
-	reference := ledgertest.NewNetwork(ledgertest.Options{AccountCount: 1000}).NewChain(t, 0)
-	source := chaintest.NewNode(t, reference, chain.Config{Limits: chain.Limits{PinnedRecords: pinnedRecords}})
-	for index := range pinnedRecords {
-		reference.AppendTransactions(reference.SignTransfer(reference.GetAccount(index), reference.GetAccount(500+index).Address, 1))
-	}
-	requestPart := func(kind chain.PartKind) (err error) {
-		request := chain.PartRequest{PartID: chain.PartID{Kind: kind, Height: 1}, MinBytes: 1}
-		source.ServeParts(source.Now, protocol.PublicKey{1}, request, func(_ time.Time, _ chain.PartList, partErr error) { err = partErr })
-		source.RunJobs()
-		return err
-	}
-	source.AdvanceTo(1)
-	require.NoError(t, requestPart(chain.PartHeader))
-	source.AdvanceToTip()
-	assert.NoError(knownissue.ExpectFailure(t), requestPart(chain.PartChunk))
 }
 
 func TestKnownIssueScrubberSkipsReplayBases(t *testing.T) {

@@ -26,9 +26,9 @@ func (t *task) isIdle(now time.Time) bool { return !t.isRunning && !now.Before(t
 
 // maintenance is the state of the background jobs.
 type maintenance struct {
-	flush, checkpoint, save, recompute, reclaim, evict, release task
-	flushAt                                                     time.Time
-	evictedEnd                                                  store.Position // The block log below it has left the page cache.
+	flush, checkpoint, save, recompute, reclaim, evict, release, spill task
+	flushAt                                                            time.Time
+	evictedEnd                                                         store.Position // The block log below it has left the page cache.
 	checkpointSchedule
 	dueRevision uint64 // The manifest revision that must be saved.
 	nextID      uint64

@@ -10,6 +10,7 @@ import (
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/chain/chaintest"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
+	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -46,10 +47,14 @@ func TestUnfinalizedBlocksNeverWaitForACheckpoint(t *testing.T) {
 	require.Greater(t, node.State().CountPinnedRecords(), limits.PinnedRecords)
 }
 
-// Each block modifies 10 more accounts in each of the first two chunks.
+type fullBudget struct{ store.UnlimitedBudget }
+
+func (fullBudget) HasRoom(uint64) bool { return false }
+
+// Each block modifies 10 more accounts in each of the first two chunks. The disk has no room for a spill.
 func TestServedSnapshotFreesWhatItHasServedAndEndsAtItsLimit(t *testing.T) {
 	reference := ledgertest.NewNetwork(ledgertest.Options{AccountCount: 8300, Balance: 1 << 40}).NewChain(t, 0)
-	source := chaintest.NewNode(t, reference, chain.Config{Limits: chain.Limits{PinnedRecords: 100}})
+	source := chaintest.NewNode(t, reference, chain.Config{Limits: chain.Limits{PinnedRecords: 100}, Budget: fullBudget{}})
 	paidCount := 0
 	appendBlocks := func(blockCount int) {
 		for range blockCount {

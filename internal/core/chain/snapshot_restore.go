@@ -73,7 +73,7 @@ func (r *Restore) AddParts(response []byte, done func(now time.Time, isFinished 
 		return err
 	}, func(now time.Time, err error) {
 		if err == nil {
-			err = r.chain.checkNotAbandoned(&r.tip.Certificate)
+			err = errors.Join(r.chain.checkNotAbandoned(&r.tip.Certificate), r.checkBlockTime())
 		}
 		isFinished := err != nil || r.state != nil
 		if err != nil {
@@ -86,6 +86,16 @@ func (r *Restore) AddParts(response []byte, done func(now time.Time, isFinished 
 		}
 		done(now, isFinished, err)
 	})
+}
+
+// checkBlockTime refuses a snapshot that cannot descend from the committed block, because block time increases. Installing it would
+// revert that block, and hide the fork.
+func (r *Restore) checkBlockTime() error {
+	header, committed := &r.tip.Header, &r.chain.GetCommitted().Header
+	if header.Height > committed.Height && header.Time <= committed.Time {
+		return fmt.Errorf("%w: its time does not follow that of the committed block %d", ledger.ErrInvalidSnapshot, committed.Height)
+	}
+	return nil
 }
 
 // Abort ends an unfinished Restore, and schedules the deletion of its files.

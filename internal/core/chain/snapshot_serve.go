@@ -31,6 +31,7 @@ type servedSnapshot struct {
 	createdAt, usedAt time.Time
 	jobCount          int    // The jobs that are reading state.
 	firstChunk        uint64 // The chunks below it have been released.
+	spill             spill
 	// isEnded means that another state has replaced the one that it reads. Until its jobs finish, checkpointIDs are not deleted.
 	isEnded       bool
 	checkpointIDs []uint64
@@ -53,8 +54,14 @@ func (s *servedSnapshot) canServe(request PartRequest) bool {
 	return !s.isEnded && (request.Kind == PartHeader || request.Height == s.tip.Header.Height) && getFirstChunk(request) >= s.firstChunk
 }
 
-// releaseServedChunks frees the records that all requesters have received. No job may be running.
+// releaseServedChunks frees the records that all requesters have received, or that are spilled. No job may be running.
 func (s *servedSnapshot) releaseServedChunks() {
+	if len(s.spill.positions) > 0 {
+		s.state.ReleaseChunksBefore(int(s.spill.getEndChunk()))
+	}
+	if s.spill.isStarted {
+		return
+	}
 	lowest := uint64(math.MaxInt32)
 	for _, request := range s.requests {
 		lowest = min(lowest, getFirstChunk(request))
@@ -69,7 +76,7 @@ func (s *servedSnapshot) releaseServedChunks() {
 // payment keys, which are a small fraction of the blocks that added them. It is safe off the loop.
 func (c *Chain) EstimateSnapshotBytes() uint64 {
 	committed := c.GetCommitted()
-	byteCount := committed.Header.Accounts.Size * accountBytes
+	byteCount := committed.CountAccounts() * accountBytes
 	for index := range committed.Channels {
 		byteCount += committed.Channels[index].CountBacklog() * outboxEntryBytes
 	}
@@ -107,11 +114,13 @@ func (c *Chain) ServeParts(now time.Time, requester peer.ID, request PartRequest
 	snapshot.jobCount++
 	c.expireSnapshots(now)
 	var parts PartList
+	spilled := snapshot.spill
 	c.startJob(func() (err error) {
-		parts, err = c.encodeParts(snapshot, request)
+		parts, err = c.encodeParts(snapshot, &spilled, request)
 		return err
 	}, func(now time.Time, err error) {
 		snapshot.jobCount--
+		c.expireSnapshots(now)
 		done(now, parts, err)
 	})
 }
@@ -162,15 +171,17 @@ func (c *Chain) endServedSnapshots(now time.Time) {
 }
 
 // expireSnapshots also applies Limits.PinnedRecords. Above half of it the snapshots free what they have served, and so can no
-// longer be joined. Above all of it the one that has been idle longest ends.
+// longer be joined, and spill the rest. Above all of it the one with saved records that has been idle longest ends.
 func (c *Chain) expireSnapshots(now time.Time) {
 	for _, snapshot := range c.served {
-		if snapshot.jobCount == 0 && c.countServedRecords() > c.getServedLimit()/2 {
+		if snapshot.jobCount == 0 && (snapshot.spill.isStarted || c.countServedRecords() > c.getServedLimit()/2) {
 			snapshot.releaseServedChunks()
 		}
 	}
 	if c.countServedRecords() > c.getServedLimit() {
-		clear(slices.MinFunc(c.served, func(first, second *servedSnapshot) int { return first.usedAt.Compare(second.usedAt) }).requests)
+		holdsNothing := func(snapshot *servedSnapshot) bool { return snapshot.state.CountSavedRecords() == 0 }
+		holders := slices.DeleteFunc(slices.Clone(c.served), holdsNothing)
+		clear(slices.MinFunc(holders, func(first, second *servedSnapshot) int { return first.usedAt.Compare(second.usedAt) }).requests)
 	}
 	c.served = slices.DeleteFunc(c.served, func(snapshot *servedSnapshot) bool {
 		isUnused := len(snapshot.requests) == 0 || now.Sub(snapshot.usedAt) > snapshotIdleTimeout
@@ -178,19 +189,21 @@ func (c *Chain) expireSnapshots(now time.Time) {
 		if isExpired {
 			c.releaseID(snapshot.id)
 			snapshot.state.Release()
+			c.deleteSpill(snapshot)
 		}
 		return isExpired
 	})
+	c.advanceSpill(now)
 }
 
-func (c *Chain) encodeParts(snapshot *servedSnapshot, request PartRequest) (parts PartList, err error) {
+func (c *Chain) encodeParts(snapshot *servedSnapshot, spilled *spill, request PartRequest) (parts PartList, err error) {
 	layout := snapshotLayout{
 		height: request.Height, finalEpoch: snapshot.version.Committee.Document.Epoch,
 		chunkCount: uint64(snapshot.state.CountChunks()), channels: snapshot.version.Channels,
 	}
 	var byteCount uint64
 	for id, isFound := request.PartID, true; isFound && byteCount < request.MinBytes; id, isFound = layout.findNextPart(id) {
-		part, err := c.encodePart(snapshot, id)
+		part, err := c.encodePart(snapshot, spilled, id)
 		if err != nil {
 			return nil, err
 		}
@@ -200,7 +213,7 @@ func (c *Chain) encodeParts(snapshot *servedSnapshot, request PartRequest) (part
 	return parts, nil
 }
 
-func (c *Chain) encodePart(snapshot *servedSnapshot, id PartID) ([]byte, error) {
+func (c *Chain) encodePart(snapshot *servedSnapshot, spilled *spill, id PartID) ([]byte, error) {
 	switch id.Kind {
 	case PartHeader:
 		return codec.Encode(snapshot.tip), nil
@@ -215,6 +228,9 @@ func (c *Chain) encodePart(snapshot *servedSnapshot, id PartID) ([]byte, error) 
 	case PartChunk:
 		if id.Index >= uint64(snapshot.state.CountChunks()) {
 			return nil, fmt.Errorf("%w: chunk %d", ErrUnavailable, id.Index)
+		}
+		if id.Index >= spilled.firstChunk && id.Index < spilled.getEndChunk() {
+			return spilled.writer.segments.Read(spilled.positions[id.Index-spilled.firstChunk])
 		}
 		return snapshot.state.EncodeChunk(int(id.Index)), nil
 	default:

@@ -62,17 +62,16 @@ func (s *Syncer) tickBackfill(now time.Time) time.Time {
 		preferred = b.offers[index]
 	}
 	wasStarted := b.request.IsStarted()
-	for _, source := range b.SelectSources(now, &b.request, preferred, sources) {
+	for _, source := range s.selectSources(now, &b.requester, preferred, sources) {
 		b.isFailing = b.isFailing || wasStarted
 		if b.request.CountSources() == 1 {
 			s.beginBackfillRound(gaps, wasStarted)
 		}
 		b.offers = slices.DeleteFunc(b.offers, func(id peer.ID) bool { return id == source })
-		b.outstanding[source] = b.requestID
 		if b.gap.NextHash < b.gap.End {
-			s.sendMessage(source, KindGetHashes, b.requestID, &RangeRequest{b.gap.NextHash, b.gap.End})
+			s.sendRequest(now, &b.requester, source, KindGetHashes, &RangeRequest{b.gap.NextHash, b.gap.End})
 		} else {
-			s.sendMessage(source, KindGetBackfill, b.requestID, &RangeRequest{FirstHeight: b.gap.NextBlock})
+			s.sendRequest(now, &b.requester, source, KindGetBackfill, &RangeRequest{FirstHeight: b.gap.NextBlock})
 		}
 	}
 	return b.request.GetRetryTime(now)
@@ -97,12 +96,12 @@ func (s *Syncer) beginBackfillRound(gaps []chain.Gap, hasRoundFailed bool) {
 	}
 }
 
-func (s *Syncer) handleBackfill(now time.Time, from peer.ID, header Envelope, body []byte) (err error) {
-	b := &s.backfill
-	if header.RequestID != b.requestID || b.isStoring {
+func (s *Syncer) handleBackfill(received *response) (err error) {
+	b, now, from, body := &s.backfill, received.receivedAt, received.source, received.body
+	if received.RequestID != b.requestID || b.isStoring {
 		return nil
 	}
-	if header.Kind != KindData || !slices.Contains(s.chain.ListGaps(), b.gap) {
+	if received.Kind != KindData || !slices.Contains(s.chain.ListGaps(), b.gap) {
 		b.RecordFailure(now, &b.request, from)
 		return nil
 	}
@@ -113,6 +112,7 @@ func (s *Syncer) handleBackfill(now time.Time, from peer.ID, header Envelope, bo
 			s.failSource(doneAt, &b.requester, from, err)
 			return
 		}
+		s.measureLink(doneAt, received)
 		b.RecordDelivery(now, &b.request, from)
 		b.request.Postpone(doneAt.Add(backfillPauseFactor * doneAt.Sub(now)))
 		s.finishBackfill(doneAt, from, isShort)

@@ -97,7 +97,7 @@ func (s *Syncer) tickDownload(now time.Time) time.Time {
 	if len(s.importer.queue) > 0 {
 		return time.Time{}
 	}
-	if s.IsStreaming() && now.Sub(s.follower.progressAt) >= retry.MaxTimeout {
+	if s.IsStreaming() && now.Sub(s.follower.progressAt) >= max(retry.MaxTimeout, s.link.getTimeout(now)) {
 		d.state = downloadRequesting
 	}
 	claimants, nextDueAt := s.listClaimants(now)
@@ -105,10 +105,10 @@ func (s *Syncer) tickDownload(now time.Time) time.Time {
 		d.firstHeight, d.request = s.getNextHeight(), retry.Request{}
 		d.requestID++
 	}
-	for _, source := range d.SelectSources(now, &d.request, peer.ID{}, claimants) {
+	for _, source := range s.selectSources(now, &d.requester, peer.ID{}, claimants) {
 		// The source has a certificate at its claimed height, which commits the imported blocks up to there.
 		index := d.findClaim(source)
-		s.sendRequest(&d.requester, source, KindGetBlocks, &RangeRequest{min(d.firstHeight, d.claims[index].height), s.getLagLimit()})
+		s.sendRequest(now, &d.requester, source, KindGetBlocks, &RangeRequest{min(d.firstHeight, d.claims[index].height), s.getLagLimit()})
 		d.state, d.claims = max(d.state, downloadRequesting), slices.Delete(d.claims, index, index+1)
 	}
 	if !d.request.IsStarted() {
@@ -127,12 +127,15 @@ func (s *Syncer) getLagLimit() uint64 {
 	return limit << min(s.snapshot.attemptCount, bits.LeadingZeros64(limit))
 }
 
-func (s *Syncer) handleBlocks(now time.Time, from peer.ID, header Envelope, body []byte) error {
-	d := &s.download
+func (s *Syncer) handleBlocks(received *response) error {
+	d, now, from, header := &s.download, received.receivedAt, received.source, received.Envelope
 	if header.Kind == KindData {
 		return s.enqueueRuns(now, &queuedRun{done: func(doneAt time.Time, run *queuedRun, err error) {
 			if err == nil && !run.isApplied && header.RequestID == d.requestID && s.getNextHeight() <= d.firstHeight {
 				err = errNoProgress
+			}
+			if run.isApplied {
+				s.measureLink(doneAt, received)
 			}
 			if err != nil {
 				s.failSource(doneAt, &d.requester, from, err)
@@ -140,14 +143,17 @@ func (s *Syncer) handleBlocks(now time.Time, from peer.ID, header Envelope, body
 				d.RecordDelivery(now, &d.request, from)
 				s.finishBlocks(doneAt, from, header, run.isApplied)
 			}
-		}}, body)
+		}}, received.body)
 	}
 	d.request.RecordRefusal(from)
 	switch {
 	case header.RequestID != d.requestID:
 	case header.Height < d.firstHeight:
-		d.AddPenalty(now, from)
+		if d.AddPenalty(now, from); len(s.snapshot.offers) > 0 {
+			s.snapshot.offerCount++ // The offer may be the only one, and its source is asked again only after retry.MaxTimeout.
+		}
 	case d.firstHeight == s.getNextHeight():
+		s.snapshot.offersRequestedAt[from] = now.Add(-received.responseTime)
 		s.recordSnapshotOffer(now, from)
 	}
 	return nil

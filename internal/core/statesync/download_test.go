@@ -126,7 +126,7 @@ func TestCatchUpProgressesWhenEveryResponseIsLate(t *testing.T) {
 	}
 	for range 3 { // A response spans at most maxMessageRuns epochs.
 		c.runFor(3 * retry.MaxTimeout)
-		require.NoError(t, follower.Handle(c.now, delayed[1].From, delayed[1].Topic, delayed[1].Payload))
+		require.NoError(t, follower.Handle(c.now, delayed[0].From, delayed[0].Topic, delayed[0].Payload))
 		follower.RunJobs()
 		delayed = nil
 	}

@@ -35,6 +35,8 @@ const (
 type jobQueue struct {
 	jobs   []*job // In order of arrival.
 	budget *rate.Limiter
+	// sentJobs holds each requester's last maxPeerJobs jobs with a large response, oldest first.
+	sentJobs map[peer.ID][]*job
 	// usages holds, for each recent requester, a limiter whose missing tokens are its usage.
 	usages map[peer.ID]*rate.Limiter
 	// grownBytes is the approximate size of the blocks committed since adaptedAt.
@@ -52,7 +54,10 @@ type job struct {
 }
 
 func newJobQueue() jobQueue {
-	return jobQueue{budget: rate.NewLimiter(servedBytesPerSecond, servedBurstBytes), usages: map[peer.ID]*rate.Limiter{}}
+	return jobQueue{
+		budget: rate.NewLimiter(servedBytesPerSecond, servedBurstBytes), usages: map[peer.ID]*rate.Limiter{},
+		sentJobs: map[peer.ID][]*job{},
+	}
 }
 
 func (q *jobQueue) getUsage(now time.Time, requester peer.ID) float64 {
@@ -102,13 +107,16 @@ func (q *jobQueue) adaptBudget(now time.Time, isVoting bool, listSources func() 
 	}
 }
 
-// selectJob returns the waiting job that is next, or nil if there is none or maxRunningJobs are running.
+// selectJob returns the waiting job that is next, or nil if there is none or maxRunningJobs are running. A requester gets its responses
+// in order, so a refusal tells it that an earlier response is not merely slow.
 func (q *jobQueue) selectJob(now time.Time) (selected *job) {
 	runningCount := 0
-	for _, queued := range q.jobs {
-		if queued.isRunning {
+	for index, queued := range q.jobs {
+		switch {
+		case queued.isRunning:
 			runningCount++
-		} else if selected == nil || q.getUsage(now, queued.requester) < q.getUsage(now, selected.requester) {
+		case slices.IndexFunc(q.jobs, func(other *job) bool { return other.requester == queued.requester }) < index:
+		case selected == nil || q.getUsage(now, queued.requester) < q.getUsage(now, selected.requester):
 			selected = queued
 		}
 	}
@@ -118,8 +126,28 @@ func (q *jobQueue) selectJob(now time.Time) (selected *job) {
 	return selected
 }
 
-// enqueueJob drops a repeated request, and any beyond maxPeerJobs.
+// findSentJob returns the index in sentJobs, or -1.
+func (q *jobQueue) findSentJob(requester peer.ID, requestID uint64) int {
+	return slices.IndexFunc(q.sentJobs[requester], func(sent *job) bool { return sent.requestID == requestID })
+}
+
+// repeatJob serves a request again whose large response was lost.
+func (s *Syncer) repeatJob(now time.Time, requester peer.ID, requestID uint64) {
+	q := &s.server.jobQueue
+	if index := q.findSentJob(requester, requestID); index >= 0 {
+		lost := q.sentJobs[requester][index]
+		q.sentJobs[requester], lost.isRunning = slices.Delete(q.sentJobs[requester], index, index+1), false
+		s.enqueueJob(now, lost)
+	}
+}
+
+// enqueueJob drops a repeated request, and any beyond maxPeerJobs. It does not repeat a large response, which may still be on its way.
 func (s *Syncer) enqueueJob(now time.Time, added *job) {
+	if index := s.server.findSentJob(added.requester, added.requestID); index >= 0 {
+		s.server.sentJobs[added.requester][index] = added
+		s.sendMessage(added.requester, KindSent, added.requestID, nil)
+		return
+	}
 	peerJobCount := 0
 	for _, queued := range s.server.jobs {
 		if queued.requester == added.requester {
@@ -148,6 +176,9 @@ func (s *Syncer) startJobs(now time.Time) time.Time {
 			if err != nil {
 				s.config.Logger.Debug("refusing a sync request", "peer", started.requester, "reason", err)
 				response = s.newEnvelope(KindRefusal, started.requestID).EncodeMessage(nil)
+			}
+			if sent := q.sentJobs[started.requester]; len(response) >= largeResponseBytes {
+				q.sentJobs[started.requester] = append(sent[max(0, len(sent)+1-maxPeerJobs):], started)
 			}
 			q.chargeBytes(now, started.requester, jobOverheadBytes+started.extraBytes+len(response))
 			s.config.Network.Send(started.requester, peer.TopicSync, response)

@@ -62,24 +62,27 @@ func (s *Syncer) tickRepair(now time.Time) time.Time {
 		r.isActive, r.retryAt, r.retryID = false, now.Add(statusInterval), request.First+chain.RecordID(request.Count)
 		return s.tickRepair(now)
 	}
-	s.sendRequests(now, &r.requester, peer.ID{}, holders, KindGetRecords, &request)
+	for _, holder := range s.selectSources(now, &r.requester, peer.ID{}, holders) {
+		s.sendRequest(now, &r.requester, holder, KindGetRecords, &request)
+	}
 	return r.request.GetRetryTime(now)
 }
 
 // handleCopies also accepts a response after its round has ended, because on a slow link every response is late.
-func (s *Syncer) handleCopies(now time.Time, from peer.ID, header Envelope, body []byte) {
-	r := &s.repair
-	if r.isStoring || header.RequestID != r.requestID || header.Kind != KindData {
+func (s *Syncer) handleCopies(received *response) {
+	r, from := &s.repair, received.source
+	if r.isStoring || received.RequestID != r.requestID || received.Kind != KindData {
 		return
 	}
 	r.isStoring = true
-	r.newest.AddCopies(body, func(doneAt time.Time, hasProgress bool, err error) {
+	r.newest.AddCopies(received.body, func(doneAt time.Time, hasProgress bool, err error) {
 		r.isStoring = false
 		switch {
 		case err != nil:
 			s.failSource(doneAt, &r.requester, from, err)
 		case hasProgress:
-			r.RecordDelivery(now, &r.request, from)
+			s.measureLink(doneAt, received)
+			r.RecordDelivery(received.receivedAt, &r.request, from)
 		default:
 			r.request.RecordRefusal(from)
 		}

@@ -48,7 +48,7 @@ func TestServerRespondsToEveryRequesterDespiteFloods(t *testing.T) {
 			}
 		}
 		for index, queued := range source.server.jobs {
-			require.Equal(t, index < maxRunningJobs, queued.isRunning)
+			require.Equal(t, index%maxPeerJobs == 0 && index/maxPeerJobs < maxRunningJobs, queued.isRunning)
 		}
 		source.RunJobs()
 		respondedIDs := map[peer.ID][]uint64{}

@@ -40,9 +40,12 @@ const (
 type snapshotDownload struct {
 	requester
 	state snapshotState
-	// offers holds the sources that have refused blocks although they are ahead. offerCount includes repetitions.
+	// offers holds the sources that have refused blocks although they are ahead. offerCount includes repetitions, and later
+	// refusals of sources that are not ahead.
 	offers     []peer.ID
 	offerCount int
+	// offersRequestedAt holds, by source, the time of the request for blocks to which its newest offer responded.
+	offersRequestedAt map[peer.ID]time.Time
 	// attemptCount counts the snapshots that have ended since consensus or the feed last committed a block.
 	// timeoutCount counts those whose source was late.
 	attemptCount, timeoutCount int
@@ -57,7 +60,7 @@ type snapshotDownload struct {
 	resendAt         time.Time
 	fastestResponse  time.Duration // Zero before the first valid response.
 	needsComparison  bool          // The next request also goes to an alternate.
-	// deadline is when another offer replaces the source, and allowance what the last response left of it.
+	// deadline is when the offer of another snapshot ends the attempt, and allowance what the last response left of it.
 	deadline  time.Time
 	allowance time.Duration
 	// nextAttemptAt follows an attempt that has found no room.
@@ -74,6 +77,23 @@ func (d *snapshotDownload) getPartInterval() time.Duration {
 func (d *snapshotDownload) canAskAlternate() bool {
 	request := d.restore.GetNextRequest()
 	return len(d.alternates) > 0 && (request.Kind == chain.PartHeader || request.IsInterchangeable())
+}
+
+// needsNewAttempt reports whether offerer is another source that cannot continue this attempt. A slow link does not make it seem so,
+// because its parts would have arrived before its offer.
+func (d *snapshotDownload) needsNewAttempt(offerer peer.ID) bool {
+	isSilent := d.isAwaited(offerer, d.requestID) && d.offersRequestedAt[offerer].After(d.outstanding[offerer].sentAt)
+	return offerer != d.source && (isSilent || !d.canAskAlternate() || !slices.Contains(d.alternates, offerer))
+}
+
+// takeAlternate returns the next in turn. After the deadline it prefers one whose offer shows that it is online.
+func (d *snapshotDownload) takeAlternate(now time.Time) peer.ID {
+	index := max(0, slices.IndexFunc(d.alternates, func(id peer.ID) bool {
+		return !now.Before(d.deadline) && slices.Contains(d.offers, id) && !d.isAwaited(id, d.requestID)
+	}))
+	taken := d.alternates[index]
+	d.alternates = append(slices.Delete(d.alternates, index, index+1), taken)
+	return taken
 }
 
 // IsSkippingBlocks reports whether the node is downloading a certified snapshot that is at least minSkippedBlocks ahead of it.
@@ -102,8 +122,7 @@ func (s *Syncer) tickSnapshot(now time.Time) time.Time {
 	if d.state == snapshotWaiting && d.restore.GetNextRequest().Height <= s.getHeight() {
 		s.abortSnapshot(now, nil) // The chain has overtaken it.
 	}
-	isOther := func(source peer.ID) bool { return source != d.source }
-	if d.state == snapshotWaiting && !now.Before(d.deadline) && slices.ContainsFunc(d.offers, isOther) {
+	if d.state == snapshotWaiting && !now.Before(d.deadline) && slices.ContainsFunc(d.offers, d.needsNewAttempt) {
 		d.timeoutCount++
 		s.abortSnapshot(now, errTimeout)
 	}
@@ -142,7 +161,7 @@ func (s *Syncer) applyDiskBudget(now time.Time) {
 	case d.state == snapshotWaiting:
 		d.state, d.deadline = snapshotPaused, now.Add(roomTimeout)
 	case hasRoom:
-		d.awaitParts(now)
+		s.awaitParts(now)
 	case !now.Before(d.deadline):
 		s.config.Logger.Warn("the disk budget has no room for a snapshot", "retry_after", roomTimeout)
 		d.restore.Abort()
@@ -159,14 +178,12 @@ func (s *Syncer) requestParts(now time.Time) {
 	d := &s.snapshot
 	recipients := []peer.ID{d.source}
 	if d.needsComparison && d.canAskAlternate() {
-		recipients = append(recipients, d.alternates[0])
-		d.alternates = append(d.alternates[1:], d.alternates[0])
+		recipients = append(recipients, d.takeAlternate(now))
 	}
 	for _, recipient := range recipients {
-		d.outstanding[recipient] = d.requestID
-		s.sendMessage(recipient, KindGetParts, d.requestID, new(d.restore.GetNextRequest()))
+		s.sendRequest(now, &d.requester, recipient, KindGetParts, new(d.restore.GetNextRequest()))
 	}
-	d.resendAt, d.needsComparison = now.Add(time.Duration(d.timeoutCount+1)*pollInterval), true
+	d.resendAt, d.needsComparison = now.Add(max(time.Duration(d.timeoutCount+1)*pollInterval, s.link.getTimeout(now))), true
 }
 
 // beginSnapshot drops the other offers. Polls renew them, so that a partition does not use up attempts.
@@ -177,39 +194,46 @@ func (s *Syncer) beginSnapshot(now time.Time, source peer.ID) {
 	d.alternates = slices.DeleteFunc(slices.Clone(s.config.ListSources()), func(id peer.ID) bool { return id == source })
 	d.SortSources(now, peer.ID{}, d.alternates)
 	d.startedAt, d.fastestResponse, d.needsComparison = now, 0, true
-	d.awaitParts(now)
+	s.awaitParts(now)
 }
 
-func (d *snapshotDownload) awaitParts(now time.Time) {
-	d.requestID++
-	d.state, d.awaitedSince, d.resendAt, d.deadline = snapshotWaiting, now, now, now.Add(d.allowance+d.getPartInterval())
-}
-
-func (s *Syncer) handleParts(receivedAt time.Time, from peer.ID, header Envelope, body []byte) {
+func (s *Syncer) awaitParts(now time.Time) {
 	d := &s.snapshot
-	if d.state != snapshotWaiting || header.RequestID != d.requestID {
+	d.requestID++
+	d.state, d.awaitedSince, d.resendAt = snapshotWaiting, now, now
+	d.deadline = now.Add(d.allowance + max(d.getPartInterval(), s.link.getTimeout(now)))
+}
+
+func (s *Syncer) handleParts(received *response) {
+	d, receivedAt, from := &s.snapshot, received.receivedAt, received.source
+	if d.state != snapshotWaiting || received.RequestID != d.requestID {
 		return
 	}
-	if header.Kind != KindData {
+	if received.Kind != KindData {
 		s.removeSnapshotSource(receivedAt, from, errRefused)
 		return
 	}
 	maxAllowance := max(retry.MaxTimeout, receivedAt.Sub(d.startedAt)/pauseDivisor)
-	d.state, d.allowance = snapshotStoring, min(d.deadline.Sub(receivedAt), maxAllowance)
-	d.restore.AddParts(body, func(now time.Time, isFinished bool, err error) {
+	if d.state, d.allowance = snapshotStoring, min(d.deadline.Sub(receivedAt), maxAllowance); received.silence > retry.MaxTimeout {
+		d.allowance = maxAllowance // Another source was no faster.
+	}
+	d.restore.AddParts(received.body, func(now time.Time, isFinished bool, err error) {
+		if err == nil {
+			s.measureLink(now, received)
+		}
 		switch {
 		case isFinished:
 			d.source = from
 			s.endSnapshot(now, err)
 		case err != nil:
 			s.failSource(now, &d.requester, from, err)
-			d.awaitParts(now)
+			s.awaitParts(now)
 			s.removeSnapshotSource(now, from, err)
 		default:
 			d.certifiedHeight = d.restore.GetCertifiedHeight()
 			d.recordResponse(from, receivedAt.Sub(d.awaitedSince))
 			d.needsComparison = d.needsComparison || s.config.Random.IntN(comparisonPeriod) == 0
-			d.awaitParts(now)
+			s.awaitParts(now)
 		}
 	})
 }

@@ -1,0 +1,15 @@
+# LIV-9: a node replayed blocks where a snapshot was smaller
+
+**Found by** an independent test of paged state at 48128eb.
+
+**Cause.** `EstimateSnapshotBytes` counted the leaves of the account tree, which has two per account.
+
+**Fix.** It counts accounts. More snapshots then exposed two older faults:
+
+- A node with one offer asked a second source, and if that one was not ahead, waited 750 ms to ask the first again. That refusal now confirms the offer.
+- After an undeclared rollback, validators installed a gateway's snapshot of the other branch before they had exchanged tips. That reverted their blocks, and no node reported the fork.
+  A snapshot whose time is not after the committed block's is now refused.
+
+**Tests.** `TestSnapshotSizeEstimateIsClose`. `TestShardReachesItsTipSoonAfterAllNodesRestartWithDamagedBlocks` and `TestResolvedForkHaltsOnlyTheNodesOfTheAbandonedBranch` fail without the two further fixes.
+
+**What remains.** The restart times on busy machines, and with a genesis of 2.4 million accounts, are CPU time for building the state ([the steps](../paged-state.md)). They are unchanged: `TestKnownIssueEmptyDiskWithLargeGenesis`.
