@@ -84,7 +84,8 @@ func (c *Chain) isLargeState(accountCount uint64) bool {
 
 func (c *Chain) canWriteIncrements() bool {
 	committed := c.state.Committed()
-	return c.files.accounts != nil || (c.isLargeState(committed.CountAccounts()) && committed.SupportsIncrements())
+	isLarge := c.isLargeState(committed.CountAccounts()) || c.state.CountResidentAccounts() > c.getResidentLimit()
+	return c.files.accounts != nil || (isLarge && committed.SupportsIncrements())
 }
 
 func (c *Chain) trackChanges(paged *pagedCheckpoint) *ledger.ChangeSet {

@@ -3,9 +3,7 @@
 package chain_test
 
 import (
-	"runtime"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -13,10 +11,8 @@ import (
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/chain/chaintest"
 	"github.com/nalora/nalora/internal/core/ledger"
-	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/internal/storage/store/storetest"
 	"github.com/nalora/nalora/internal/testnet/knownissue"
-	"github.com/nalora/nalora/protocol"
 )
 
 func TestKnownIssueDamagedCheckpointStopsNode(t *testing.T) {
@@ -27,28 +23,6 @@ func TestKnownIssueDamagedCheckpointStopsNode(t *testing.T) {
 	storetest.FlipBit(t, disk, dataDirectory+"/checkpoints/6/0000000000000000.v1", 6000)
 	node := original.OpenDisk(disk)
 	assert.NotPanics(knownissue.ExpectFailure(t), func() { requireAccounts(t, node) })
-}
-
-func TestKnownIssueNonceGapsExceedMemoryLimit(t *testing.T) {
-	const accountCount, gapCount, nonceStep = 2000, 16, 16_384
-	const budgetedAccountBytes = 512 // bytesPerResidentAccount
-	network := ledgertest.NewNetwork(ledgertest.Options{AccountCount: accountCount})
-	measureStateBytes := func(step uint64) int64 {
-		reference := network.NewChain(t, 0)
-		validUntil := reference.State.Head().Header.Time.Add(time.Hour)
-		for round := range uint64(gapCount) {
-			transfers := make([]*protocol.Transaction, accountCount)
-			for index := range transfers {
-				sender, recipient := reference.GetAccount(index), reference.GetAccount(0).Address
-				transfers[index] = network.SignTransfer(sender, recipient, 1, 1+round*step, validUntil)
-			}
-			require.Empty(t, reference.AppendTransactions(transfers...).Skipped)
-		}
-		defer runtime.KeepAlive(reference.State)
-		return measureHeapBytes()
-	}
-	consecutiveBytes := measureStateBytes(1)
-	assert.Less(knownissue.ExpectFailure(t), (measureStateBytes(nonceStep)-consecutiveBytes)/accountCount, int64(budgetedAccountBytes))
 }
 
 func TestKnownIssueScrubberSkipsReplayBases(t *testing.T) {

@@ -26,6 +26,15 @@ func (d pageDelta) getRecordMask() (recordMask uint32) {
 	return recordMask
 }
 
+// countRecords includes the weights of the extensions.
+func (d pageDelta) countRecords() int {
+	count := len(d)
+	for position := range d {
+		count += d[position].extension.getWeight()
+	}
+	return count
+}
+
 // restoreRecords writes the records to store, which must cover their page.
 func (d pageDelta) restoreRecords(store *recordStore) {
 	for position := range d {
@@ -40,7 +49,8 @@ func (s *State) SetResidentLimit(maxResidentCount int) {
 	s.accounts.evictPages()
 }
 
-// CountResidentAccounts returns the number of accounts in resident pages.
+// CountResidentAccounts returns the number of accounts in resident pages. Here and in every count of pinned or saved records, an
+// account with a large extension counts as several.
 func (s *State) CountResidentAccounts() int { return s.accounts.countResidents() }
 
 // CountPinnedRecords returns the number of records that only a newer page table can free: the modified ones of absent pages, and
@@ -53,11 +63,13 @@ func (s *State) CountPinnedRecords() int {
 	return p.deltaRecordCount + s.accounts.size - p.table.size
 }
 
-func (t *accountTable) countResidents() int { return t.size - 1 - t.pager.absentCount*recordsPerPage }
+func (t *accountTable) countResidents() int {
+	return t.size - 1 - t.pager.absentCount*recordsPerPage + t.pager.residentWeight
+}
 
 // exceedsResidentLimit reports whether the table has a page table, and more accounts than may be resident.
 func (t *accountTable) exceedsResidentLimit() bool {
-	return t.pager.table != nil && t.pager.maxResidentCount > 0 && t.size-1 > t.pager.maxResidentCount
+	return t.pager.table != nil && t.pager.maxResidentCount > 0 && t.size-1+t.pager.peakWeight > t.pager.maxResidentCount
 }
 
 // getRoundLength returns the number of transactions, credits or records whose pages may be loaded between two evictions.
@@ -83,6 +95,7 @@ func (t *accountTable) evictPages() {
 		p.queue = p.queue[1:]
 		p.setDelta(pageIndex, t.copyRecords(pageIndex, p.changes.modified.getPageMask(pageIndex)))
 		t.index.visitPage(&t.recordStore, pageIndex, (*keySet).deleteSlot)
+		p.addResidentWeight(-t.extensions[pageIndex].sumWeights())
 		t.pages[pageIndex], t.extensions[pageIndex] = nil, nil
 		t.tree.SetPage(pageIndex, nil)
 		p.absentCount++
@@ -100,7 +113,7 @@ func (s *recordStore) copyRecords(pageIndex, recordMask uint32) pageDelta {
 
 // setDelta needs the mutex. An empty delta removes the page's.
 func (p *pager) setDelta(pageIndex uint32, delta pageDelta) {
-	p.deltaRecordCount += len(delta) - len(p.deltas[pageIndex])
+	p.deltaRecordCount += delta.countRecords() - p.deltas[pageIndex].countRecords()
 	if len(delta) == 0 {
 		delete(p.deltas, pageIndex)
 	} else {

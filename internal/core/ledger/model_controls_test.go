@@ -195,7 +195,7 @@ func (m *model) executeAction(resolution *protocol.Resolution, transactionID pro
 }
 
 func (m *modelMachine) drawResolution(t *rapid.T, kind protocol.ActionKind, account protocol.Address) protocol.Operation {
-	action := &protocol.AccountAction{Kind: kind, Account: account, Reference: rapid.StringMatching("bank [0-7]").Draw(t, "reference")}
+	action := &protocol.AccountAction{Kind: kind, Account: account, Reference: rapid.StringMatching("bank [ab]").Draw(t, "reference")}
 	if action.ChangesSupply() {
 		action.Amount = rapid.SampledFrom([]uint64{1, 25, 1000}).Draw(t, "amount")
 	}
@@ -307,7 +307,7 @@ func (m *modelMachine) commitQuorums(t *rapid.T) {
 // The genesis is a few blocks before midnight.
 func TestControlsMatchTheNaiveModel(t *testing.T) {
 	midnight := protocol.NewTimestamp(time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC))
-	const maxRoundCount = 30
+	const maxRoundCount = 200
 	outcomeCounts, roundCount := map[string]int{}, 0
 	for _, outcome := range []string{
 		"issued", "redeemed", "frozen", "unfrozen", "daily_limit", "order_nonce", "not_approved", "reference_used",

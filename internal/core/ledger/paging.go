@@ -20,6 +20,9 @@ type pager struct {
 	deltas           map[uint32]pageDelta // By page index.
 	deltaRecordCount int
 
+	// residentWeight is the sum of the weights of the resident extensions, and peakWeight its highest value so far.
+	residentWeight, peakWeight int
+
 	absentCount      int
 	maxResidentCount int // Zero means no limit.
 	// queue holds the resident pages from 1 to lastQueuedPage, in the order of their eviction.
@@ -29,6 +32,11 @@ type pager struct {
 	readerCount    int
 	// runUnlocked is set while a block executes. It lets the snapshots advance during a read.
 	runUnlocked func(read func())
+}
+
+func (p *pager) addResidentWeight(weight int) {
+	p.residentWeight += weight
+	p.peakWeight = max(p.peakWeight, p.residentWeight)
 }
 
 // SetReaderCount lets readerCount goroutines read absent accounts at a time. It changes no result.
@@ -185,6 +193,7 @@ func (t *accountTable) installPage(read *pageRead) {
 	t.pager.mutex.Lock()
 	defer t.pager.mutex.Unlock()
 	t.pages[read.pageIndex], t.extensions[read.pageIndex] = read.records.pages[0], read.records.extensions[0]
+	t.pager.addResidentWeight(t.extensions[read.pageIndex].sumWeights())
 	t.tree.SetPage(read.pageIndex, read.nodes)
 	t.index.visitPage(&t.recordStore, read.pageIndex, (*keySet).insertSlot)
 	t.pager.setDelta(read.pageIndex, nil)

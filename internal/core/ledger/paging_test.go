@@ -57,7 +57,7 @@ func TestPagedStateEqualsAResidentOne(t *testing.T) {
 		require.NoError(t, err)
 		for _, state := range []*ledger.State{paged, opened} {
 			state.SetResidentLimit(1)
-			require.Less(t, state.CountResidentAccounts(), 64)
+			require.Less(t, state.CountResidentAccounts()-state.GetResidentWeight(), 64)
 			require.Equal(t, listSnapshotParts(resident.Snapshot()), listSnapshotParts(state.Snapshot()))
 			require.Equal(t, resident.SumHoldings(), state.SumHoldings())
 		}

@@ -45,6 +45,29 @@ type extension struct {
 	recoveryKey  protocol.PublicKey
 	unusedNonces nonceSet
 	controls     *protocol.Controls
+	// weight is the result of computeWeight at the end of the round that last modified the extension.
+	weight int
+}
+
+// computeWeight returns the number of records that take as much memory as e. The memory limits count records, and a sender
+// chooses the size of its extension.
+func (e *extension) computeWeight() int {
+	const recordBytes, extensionBytes, pageBytes, groupBytes, rangeBytes, controlsBytes = 256, 176, 96, 80, 16, 96
+	byteCount := extensionBytes + pageBytes*len(e.unusedNonces.pages) + rangeBytes*e.unusedNonces.countRanges()
+	for index := range e.unusedNonces.pages {
+		byteCount += groupBytes * len(e.unusedNonces.pages[index].groups)
+	}
+	if e.controls != nil {
+		byteCount += controlsBytes + len(protocol.PublicKey{})*len(e.controls.Quorum.Keys)
+	}
+	return byteCount / recordBytes
+}
+
+func (e *extension) getWeight() int {
+	if e == nil {
+		return 0
+	}
+	return e.weight
 }
 
 // emptyExtension stands for the extension of an account that has none. It is never modified.
@@ -58,6 +81,13 @@ type (
 	page          [recordsPerPage]record
 	extensionPage [recordsPerPage]*extension
 )
+
+func (p *extensionPage) sumWeights() (weight int) {
+	for index := 0; p != nil && index < len(p); index++ {
+		weight += p[index].getWeight()
+	}
+	return weight
+}
 
 func countPages(recordCount int) int { return (recordCount + recordsPerPage - 1) / recordsPerPage }
 
@@ -191,6 +221,7 @@ func (s *recordStore) writeAccount(index uint32, account *protocol.Account, link
 	if extended.isEmpty() {
 		s.setExtension(index, nil)
 	} else {
+		extended.weight = extended.computeWeight()
 		s.setExtension(index, new(extended))
 	}
 }

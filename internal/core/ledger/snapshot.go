@@ -87,7 +87,7 @@ func (s *Snapshot) saveRecords(undo *undoLog, firstPosition int) {
 		isHeld := int(entry.index) < s.size && s.getSelectedMask(entry.index/recordsPerPage) != 0
 		if span := int(entry.index / spanSize); isHeld && span >= s.firstSpan && s.savedSet.insertIndex(entry.index) {
 			*s.savedRecords[span].appendEntry() = *entry
-			s.savedCount++
+			s.savedCount += 1 + entry.extension.getWeight()
 		}
 	}
 }
@@ -140,7 +140,9 @@ func (s *Snapshot) Release() {
 
 func (s *Snapshot) releaseSpans(endSpan int) {
 	for ; s.firstSpan < endSpan; s.firstSpan++ {
-		s.savedCount -= s.savedRecords[s.firstSpan].length
+		for entry := range s.savedRecords[s.firstSpan].listEntries() {
+			s.savedCount -= 1 + entry.extension.getWeight()
+		}
 		s.savedRecords[s.firstSpan].releasePages()
 	}
 }
