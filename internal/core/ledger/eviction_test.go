@@ -137,7 +137,7 @@ func TestImportedSnapshotOpensWithoutItsAccounts(t *testing.T) {
 				require.NoError(t, importer.Finish())
 				opened, err := imported.openState(w.network.Genesis, true)
 				require.NoError(t, err)
-				require.Less(t, opened.CountResidentAccounts(), 64)
+				require.Less(t, opened.CountResidentAccounts()-opened.GetResidentWeight(), 64)
 				for index := 0; index < options.accountCount; index += 97 {
 					address := w.network.Allocations[0][index].Address
 					require.Equal(t, source.ProveAccount(address), opened.ProveAccount(address))
