@@ -48,6 +48,7 @@ type Client struct {
 	options    Options
 	gateways   atomic.Pointer[gatewaySet]
 	discovery  discovery
+	refusals   refusalBackoff
 	operations operationLog
 	unfinished unfinishedPayments // Of Execute.
 	capacity   *semaphore.Weighted

@@ -71,8 +71,10 @@ type connection struct {
 func (c *Client) newConnection(gateway Gateway, bit uint64) *connection {
 	gateway.URL = strings.TrimSuffix(gateway.URL, "/")
 	opened := &connection{
-		transport: transport{clientCtx: c.ctx, gateway: gateway, dial: c.options.DialGateway, tlsConfig: c.options.TLSConfig},
-		network:   c.network.ID, discovery: &c.discovery, bit: bit,
+		transport: transport{
+			clientCtx: c.ctx, gateway: gateway, dial: c.options.DialGateway, tlsConfig: c.options.TLSConfig, refusals: &c.refusals,
+		},
+		network: c.network.ID, discovery: &c.discovery, bit: bit,
 	}
 	opened.source = lightclient.Gateway{Name: gateway.URL, Operator: gateway.Operator, Shard: gateway.Shard, Provider: opened}
 	return opened

@@ -50,6 +50,7 @@ type gatewayFault struct {
 	lacksStallProof     bool                  // Sends none of them.
 	stallProofAge       time.Duration         // Of the statements in each report.
 	replaysStallProof   bool                  // Repeats its last report after the stall.
+	witnessDelay        time.Duration         // If not 0, a resumption with this delay precedes a transfer's result in a new epoch.
 	releasesRequests    bool                  // Ends a response a second after its first report.
 	refusesAfterRelease bool                  // Ends it with PENDING.
 	archiveHeight       uint64                // A receipt below it takes archiveDelay, which starts again with each request.

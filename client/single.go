@@ -142,9 +142,14 @@ func (s *singleTransfer) awaitResult() Result {
 }
 
 func (s *singleTransfer) startHedgeOrRetry(now time.Time) {
+	if s.retryAt.IsZero() && s.client.verifier.IsAwaitingWitnesses(s.gateways[0].gateway.Shard) {
+		s.scheduleHedge(now, s.newest, s.newest.stage)
+		return
+	}
 	if s.retryAt.IsZero() {
 		s.hedgeCount++
 	}
+	s.spaceHedges(now)
 	if s.shouldProbe() {
 		s.client.discovery.startSearch(1)
 		s.scheduleHedge(now, s.newest, s.newest.stage)

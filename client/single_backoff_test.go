@@ -36,3 +36,13 @@ func TestPhonesWhoseHeldRequestsFailTogetherRetryAtDifferentTimes(t *testing.T) 
 	require.Less(t, slices.Max(delays), maxReconnectDelay)
 	require.Greater(t, slices.Max(delays)-slices.Min(delays), maxReconnectDelay/2)
 }
+
+func TestDelayAfterARefusedHandshakeDoublesUpToItsBound(t *testing.T) {
+	var backoff refusalBackoff
+	for _, factor := range []time.Duration{1, 2, 4, 8, 16, 16} {
+		minDelay, previousCount := factor*busyRetryDelay, backoff.count.Load()
+		for range 3 { // Concurrent requests.
+			require.InDelta(t, minDelay+minDelay/8, backoff.recordRefusal(previousCount), float64(minDelay/8))
+		}
+	}
+}

@@ -77,6 +77,8 @@ func (g *mockGateway) serveTransfer(writer http.ResponseWriter, request *http.Re
 	if !decodeBody(request, content) {
 		return
 	}
+	var stalledEpoch uint64
+	g.runLocked(ctx, func() { stalledEpoch = g.shard.Chain.State.Head().Committee.Document.Epoch })
 	waitCtx, stopReports := g.startStallReports(writer, request)
 	err := g.submitTransactions(waitCtx, [][]byte{content.Transaction}, storeResponse(waitCtx, message))
 	if stopReports(); err != nil || waitCtx.Err() != nil {
@@ -88,6 +90,12 @@ func (g *mockGateway) serveTransfer(writer http.ResponseWriter, request *http.Re
 	}
 	if message.Refusal != nil && message.Refusal.CodeNumber == uint64(api.RefusalCode_REFUSAL_CODE_FEE_ABOVE_LIMIT) {
 		g.runLocked(ctx, func() { message.Tariff, _ = g.shard.Chain.State.Head().ProveTariff(g.shard.Chain.CertifyTip()) })
+	}
+	if delay := g.getFault().witnessDelay; delay > 0 {
+		if chain, err := g.shard.FetchChain(ctx, protocol.ChainStrict, stalledEpoch, stalledEpoch+1); err == nil {
+			resumption := &single.Resumption{Chain: codec.Encode(chain), WitnessDelayMillis: uint64(delay.Milliseconds())}
+			_ = single.WriteMessage(writer, &single.Message{Resumption: resumption})
+		}
 	}
 	proof, err := message.DecodeReceipt()
 	if err != nil || proof.Receipts[0].Kind != protocol.ReceiptDebit || proof.Receipts[0].Counterparty.Shard == g.shard.Chain.Shard {

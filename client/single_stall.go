@@ -8,10 +8,12 @@ import (
 )
 
 const (
-	// A released request is repeated after one to two times releasedRetryDelay.
-	releasedRetryDelay = 7 * time.Second
+	// A released request is repeated after one to two times stallRetryDelay, and a held one is hedged at those intervals.
+	stallRetryDelay = 7 * time.Second
 	// maxReconnectDelay spreads the requests of the thousands of phones whose held requests fail together.
 	maxReconnectDelay = 5 * time.Second
+	// maxWitnessDelay bounds a single.Resumption's delay. It exceeds that of a full one-core gateway.
+	maxWitnessDelay = 45 * time.Second
 	// stallOverloadDuration is the time after a proof's expiry for which its stall explains overloaded gateways.
 	stallOverloadDuration = 40 * time.Second
 )
@@ -20,7 +22,7 @@ const (
 type stallState struct {
 	heldAttempt    *singleAttempt // It has delivered the proof.
 	expiresAt      time.Time
-	postponedUntil time.Time // No hedge or retry starts earlier. It is never after expiresAt.
+	postponedUntil time.Time // No hedge or retry starts earlier.
 }
 
 // recordStallProof makes held the only attempt, and postpones others until the proof expires.
@@ -35,6 +37,19 @@ func (s *singleTransfer) recordStallProof(now time.Time, held *singleAttempt, ex
 	s.scheduleHedge(now, held, stageWaiting)
 }
 
+func drawStallRetryDelay() time.Duration { return stallRetryDelay + rand.N(stallRetryDelay) }
+
+// isHeld reports whether the attempt that delivered the newest stall proof is still open.
+func (s *singleTransfer) isHeld() bool { return slices.Contains(s.attempts, s.stall.heldAttempt) }
+
+// spaceHedges postpones the attempt after the one that starts now. A request that is still held when its proof has expired is
+// usually in its gateway's backlog, which the hedges of all waiting phones would slow down.
+func (s *singleTransfer) spaceHedges(now time.Time) {
+	if s.isHeld() {
+		s.stall.postponedUntil = now.Add(drawStallRetryDelay())
+	}
+}
+
 // shortenPostponement sets the time of the retry if cause has ended the held attempt.
 func (s *stallState) shortenPostponement(now time.Time, ended *singleAttempt, cause error) {
 	if ended != s.heldAttempt {
@@ -42,7 +57,7 @@ func (s *stallState) shortenPostponement(now time.Time, ended *singleAttempt, ca
 	}
 	var delay time.Duration
 	if errors.Is(cause, errReleased) {
-		delay = releasedRetryDelay + rand.N(releasedRetryDelay)
+		delay = drawStallRetryDelay()
 	} else if _, isRefusal := errors.AsType[*RefusalError](cause); !isRefusal {
 		delay = rand.N(maxReconnectDelay)
 	}
@@ -62,5 +77,5 @@ func (s *singleTransfer) recordRelease(now time.Time, attempt *singleAttempt) {
 
 // isExplainedByStall reports whether a proven stall explains the wait, so that a search for other gateways would only add load.
 func (s *singleTransfer) isExplainedByStall(now time.Time) bool {
-	return now.Before(s.stall.expiresAt) || s.overloadCount > 0 && now.Sub(s.stall.expiresAt) < stallOverloadDuration
+	return now.Before(s.stall.expiresAt) || (s.overloadCount > 0 || s.isHeld()) && now.Sub(s.stall.expiresAt) < stallOverloadDuration
 }

@@ -7,11 +7,17 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/nalora/nalora/internal/sdk/failover"
 )
 
 // finishedHoldTime is far below a round trip, and far above the time from a TLS handshake to its first request.
 const finishedHoldTime = 5 * time.Millisecond
+
+// maxRefusalDoublings bounds the delay after a refused handshake at 8 to 10 s.
+const maxRefusalDoublings = 4
 
 // errHandshakeRefused means that a server has closed the connection without any response to the ClientHello.
 var errHandshakeRefused error = handshakeRefusedError{}
@@ -24,6 +30,16 @@ func (handshakeRefusedError) Error() string {
 
 // GetRetryAfter implements failover.TransientError.
 func (handshakeRefusedError) GetRetryAfter() time.Duration { return busyRetryDelay }
+
+// refusalBackoff counts the handshakes that any gateways have refused since a client's last response. Each refusal costs an
+// overloaded gateway CPU time, so a crowd that retried at a fixed interval would leave it none for handshakes.
+type refusalBackoff struct{ count atomic.Int32 }
+
+// recordRefusal returns the delay after the refusal of a request that started at previousCount. Concurrent ones count once.
+func (b *refusalBackoff) recordRefusal(previousCount int32) time.Duration {
+	b.count.CompareAndSwap(previousCount, min(previousCount+1, maxRefusalDoublings))
+	return failover.AddJitter(busyRetryDelay << previousCount)
+}
 
 // refusableConn is a TLS client's connection whose Read fails with errHandshakeRefused.
 type refusableConn struct {

@@ -14,8 +14,9 @@ import (
 
 // The host opens the connections, so the options that configure them are placeholders, and link neither net nor crypto/tls.
 type (
-	dialFunc  = func()
-	tlsConfig = struct{}
+	dialFunc       = func()
+	tlsConfig      = struct{}
+	refusalBackoff = struct{}
 )
 
 const (
@@ -33,6 +34,7 @@ type transport struct {
 	gateway   Gateway
 	dial      dialFunc
 	tlsConfig *tlsConfig
+	refusals  *refusalBackoff
 }
 
 func (*transport) startMultiplexing() {}

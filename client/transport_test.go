@@ -24,7 +24,7 @@ func TestTransportMultiplexesFromTheFirstConcurrentRequest(t *testing.T) {
 	t.Cleanup(server.Close)
 	clientCtx, closeClient := context.WithCancel(t.Context())
 	defer closeClient()
-	sender := &transport{clientCtx: clientCtx, dial: dialTCP}
+	sender := &transport{clientCtx: clientCtx, dial: dialTCP, refusals: &refusalBackoff{}}
 	startRequest := func(expectedVersion int) io.Closer {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL, nil)
 		require.NoError(t, err)

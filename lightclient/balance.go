@@ -178,7 +178,7 @@ func (s *shardState) fetchBalance(ctx context.Context, source *Gateway, token *p
 		balance = stale.Balance
 	} else if err != nil {
 		if view.Header.Header.Height == checkpoint.Height {
-			_, _ = s.acceptHeader(&view.Header) // A second certified header of this height halts the client.
+			_, _ = s.acceptHeader(&view.Header, s.config.Now()) // A second certified header of this height halts the client.
 		}
 		return nil, err
 	}

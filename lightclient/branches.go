@@ -17,7 +17,10 @@ type page struct {
 	// The other fields are nil for a document that the state of another shard records.
 	trusted *protocol.StakeDocument // Where chain starts.
 	chain   *protocol.Chain
-	closing *protocol.Header // Commits to document.
+	mode    protocol.ChainMode // In which chain was verified.
+	closing *protocol.Header   // Commits to document.
+	// fetchDuration is the time that a catch-up took to download and verify this page and those before it.
+	fetchDuration time.Duration
 }
 
 // hashEnd identifies what p proves, whichever chain led there.
@@ -50,11 +53,17 @@ func (s *shardState) fetchPage(
 	if err != nil {
 		return nil, fmt.Errorf("fetch the chain from epoch %d to %d: %w", trusted.Epoch, lastEpoch, err)
 	}
+	return s.verifyPage(chain, mode, trusted, lastEpoch)
+}
+
+func (s *shardState) verifyPage(
+	chain *protocol.Chain, mode protocol.ChainMode, trusted *protocol.StakeDocument, lastEpoch uint64,
+) (*page, error) {
 	document, closing, err := chain.Verify(s.config.Network, trusted, lastEpoch, mode)
 	if err != nil {
 		return nil, fmt.Errorf("chain from epoch %d to %d: %w", trusted.Epoch, lastEpoch, err)
 	}
-	return &page{document: document, trusted: trusted, chain: chain, closing: new(*closing)}, nil
+	return &page{document: document, trusted: trusted, chain: chain, mode: mode, closing: new(*closing)}, nil
 }
 
 // followChain verifies the pages of source from start up to lastEpoch, and returns the last one. It trusts none.

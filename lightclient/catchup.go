@@ -86,8 +86,7 @@ func (s *shardState) advancePage(
 	witnessDone := make(chan error, 1)
 	go func() { witnessDone <- asking.gatherWitnesses(witnessCtx) }()
 
-	startedAt := time.Now()
-	candidate, err := s.followChain(ctx, source, s.config.Mode, &page{document: trusted}, lastEpoch)
+	candidate, err := s.obtainPage(ctx, source, trusted, lastEpoch)
 	if err != nil {
 		cancelWitnesses()
 		close(asking.claimKnown)
@@ -96,7 +95,7 @@ func (s *shardState) advancePage(
 	s.unconfirmedPageCount.Add(1)
 	defer s.unconfirmedPageCount.Add(-1)
 	s.recordPage(source, candidate)
-	asking.closingHash, asking.claimDelay = new(protocol.HashValue(candidate.closing)), time.Since(startedAt)
+	asking.closingHash, asking.claimDelay = new(protocol.HashValue(candidate.closing)), candidate.fetchDuration
 	close(asking.claimKnown)
 	err = <-witnessDone
 	if isOptional && (errors.Is(err, ErrUnconfirmed) || (err == nil && asking.hasSilentWitness.Load() && asking.isUnbonded())) {
@@ -106,6 +105,46 @@ func (s *shardState) advancePage(
 		return err
 	}
 	return s.trustPage(ctx, source, trusted.Epoch, candidate, !asking.isClosingDisputed.Load())
+}
+
+// obtainPage follows the chain of source unless it has proved that page before, as in a catch-up that lacked its witnesses.
+func (s *shardState) obtainPage(ctx context.Context, source *Gateway, trusted *protocol.StakeDocument, lastEpoch uint64) (*page, error) {
+	s.mutex.Lock()
+	proved := s.provedPages[source]
+	s.mutex.Unlock()
+	if proved != nil && proved.mode == s.config.Mode && proved.document.Epoch == lastEpoch &&
+		protocol.HashValue(proved.trusted) == protocol.HashValue(trusted) {
+		return proved, nil
+	}
+	startedAt := time.Now()
+	reached, err := s.followChain(ctx, source, s.config.Mode, &page{document: trusted}, lastEpoch)
+	if err == nil {
+		reached.fetchDuration = time.Since(startedAt)
+	}
+	return reached, err
+}
+
+// RecordChain verifies a chain from the trusted epoch to the next that source has sent without a request, so that the catch-up
+// need not fetch it. It trusts nothing, and reports whether that catch-up will ask witnesses.
+func (c *Client) RecordChain(source *Gateway, chain *protocol.Chain) (needsWitnesses bool) {
+	shard, err := c.openShard(source.Shard)
+	if err != nil {
+		return false
+	}
+	trusted := &shard.getCheckpoint().Document
+	proved, err := shard.verifyPage(chain, c.config.Mode, trusted, trusted.Epoch+1)
+	if err != nil {
+		return false
+	}
+	shard.recordPage(source, proved)
+	return c.config.Witnesses > 0
+}
+
+// IsAwaitingWitnesses reports whether a catch-up of shard has verified its chain. Another gateway would only repeat that chain, and
+// ask the same witnesses again.
+func (c *Client) IsAwaitingWitnesses(shard protocol.ShardID) bool {
+	state, err := c.openShard(shard)
+	return err == nil && state.unconfirmedPageCount.Load() > 0
 }
 
 // proveClosing makes header the Closing of a checkpoint that has none, because its document came from another shard. That header is

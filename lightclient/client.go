@@ -136,8 +136,7 @@ func Query[T any](
 			}
 			return result, err
 		},
-		// Another gateway would only repeat a verified chain, and ask the same witnesses again.
-		IsProgressing: func() bool { return state.unconfirmedPageCount.Load() > 0 },
+		IsProgressing: func() bool { return c.IsAwaitingWitnesses(shard) },
 	}
 	defer time.AfterFunc(SearchDelay, func() { c.config.Discovery.SearchGateways(ctx) }).Stop()
 	result, err = failover.RetryTransient(ctx, func() (result T, err error) {

@@ -26,10 +26,14 @@ type requirement struct {
 	isClosing   bool   // The header must be proved to be the one that closed the epoch before the trusted one.
 }
 
-// verifyHeader ends within three rounds: each one meets the requirement of the round before.
 func (s *shardState) verifyHeader(ctx context.Context, source *Gateway, certified *protocol.CertifiedHeader) error {
+	return s.verifyHeaderAt(ctx, source, certified, s.config.Now())
+}
+
+// verifyHeaderAt ends within three rounds: each one meets the requirement of the round before.
+func (s *shardState) verifyHeaderAt(ctx context.Context, source *Gateway, certified *protocol.CertifiedHeader, receivedAt time.Time) error {
 	for {
-		required, err := s.acceptHeader(certified)
+		required, err := s.acceptHeader(certified, receivedAt)
 		switch {
 		case err != nil || required == requirement{}:
 			return err
@@ -57,8 +61,8 @@ func (s *shardState) findAccepted(height uint64) *protocol.CertifiedHeader {
 }
 
 // acceptHeader verifies signatures under the mutex, so that concurrent responses with one certificate
-// cost one verification.
-func (s *shardState) acceptHeader(certified *protocol.CertifiedHeader) (requirement, error) {
+// cost one verification. A committee that had not retired at receivedAt is believed, however long the catch-up has taken since.
+func (s *shardState) acceptHeader(certified *protocol.CertifiedHeader, receivedAt time.Time) (requirement, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.findAccepted(certified.Header.Height) == nil {
@@ -94,9 +98,9 @@ func (s *shardState) acceptHeader(certified *protocol.CertifiedHeader) (requirem
 	case cached != nil && cached.Header.Epoch == header.Epoch:
 		s.haltOnConflict(&Evidence{Trusted: *document, First: Branch{Header: cached}, Second: Branch{Header: retained}})
 		return requirement{}, s.checkHalted()
-	case isOverdue(document, now) && header.IsClosing():
+	case isOverdue(document, receivedAt) && header.IsClosing():
 		return requirement{epoch: header.Epoch + 1}, nil
-	case isOverdue(document, now) && now.After(s.openUntil):
+	case isOverdue(document, receivedAt) && now.After(s.openUntil):
 		return requirement{isOpenEpoch: true}, nil
 	}
 	s.accepted[header.Height%maxCachedHeaders] = retained

@@ -35,7 +35,8 @@ type Gateway struct {
 
 	health        failover.Health
 	hasConflicted atomic.Bool
-	catchUp       *catchUp // The running catch-up from this gateway. The mutex of its shard guards it.
+	confirmation  atomic.Pointer[confirmation] // Its newest as a witness.
+	catchUp       *catchUp                     // The running catch-up from this gateway. The mutex of its shard guards it.
 }
 
 // GetHealth returns the record of the gateway's failed requests.

@@ -2,9 +2,13 @@ package lightclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
+	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -118,6 +122,22 @@ func (c *Client) VerifyReceipts(ctx context.Context, source *Gateway, proof *pro
 	return c.VerifyHeader(ctx, source, &proof.Header.Certified)
 }
 
+// AwaitReceipts is VerifyReceipts for a proof that arrived at receivedAt. While witnesses are overloaded it repeats their
+// confirmation until ctx ends, because fetching the proof again would add to their load.
+func (c *Client) AwaitReceipts(ctx context.Context, source *Gateway, proof *protocol.ReceiptProof, receivedAt time.Time) error {
+	shard, err := c.openShard(source.Shard)
+	if err := cmp.Or(err, verifyInclusion(source.Shard, proof)); err != nil {
+		return err
+	}
+	for {
+		err := shard.verifyHeaderAt(ctx, source, &proof.Header.Certified, receivedAt)
+		delay := failover.FindRetryAfter(err)
+		if !errors.Is(err, ErrUnconfirmed) || delay == 0 || !failover.Sleep(ctx, failover.AddJitter(delay)) {
+			return err
+		}
+	}
+}
+
 // VerifyRelayedReceipts is VerifyReceipts for receipts of shard that another shard's gateway has passed on. It performs no I/O,
 // and fails with ErrUnconfirmed where a catch-up or witnesses are needed, since those must be independent of the proof's origin.
 func (c *Client) VerifyRelayedReceipts(shard protocol.ShardID, proof *protocol.ReceiptProof) error {
@@ -128,7 +148,7 @@ func (c *Client) VerifyRelayedReceipts(shard protocol.ShardID, proof *protocol.R
 	if err := verifyInclusion(shard, proof); err != nil {
 		return err
 	}
-	required, err := state.acceptHeader(&proof.Header.Certified)
+	required, err := state.acceptHeader(&proof.Header.Certified, c.config.Now())
 	if err == nil && required != (requirement{}) {
 		err = fmt.Errorf("%w: a relayed header of epoch %d of shard %d", ErrUnconfirmed, proof.Header.Certified.Header.Epoch, shard)
 	}

@@ -16,7 +16,7 @@ import (
 
 const (
 	witnessHedgeDelay = 500 * time.Millisecond
-	witnessRetryDelay = 50 * time.Millisecond // Grows linearly with a witness's retries.
+	witnessRetryDelay = 50 * time.Millisecond // Doubles with each retry of a witness.
 	witnessTimeout    = 10 * time.Second      // From the time at which the response is known to exist.
 	// proofTimeout is the time for a witness that does not confirm to prove its own history. A waking client adds
 	// the time that the source's chain took, which measures its own link.
@@ -47,14 +47,22 @@ type witnessQuery struct {
 
 	// isClosingDisputed is set if a witness that cannot prove closing headers names another one.
 	isClosingDisputed atomic.Bool
-	hasSilentWitness  atomic.Bool // A witness that was asked has not responded in time.
-	examined          sync.Map    // The keys are of type examination.
+	hasSilentWitness  atomic.Bool           // A witness that was asked has not responded in time.
+	transientErr      atomic.Pointer[error] // The newest error of a witness that requests a retry.
+	examined          sync.Map              // The keys are of type examination.
 	examinations      sync.WaitGroup
 }
 
 type examination struct {
 	witness *Gateway
 	hasHash bool
+}
+
+// confirmation is a closing hash with which a witness has agreed. That never changes, so a repeated catch-up does not ask again.
+type confirmation struct {
+	shard protocol.ShardID
+	epoch uint64
+	hash  protocol.Hash
 }
 
 func (s *shardState) newWitnessQuery(source *Gateway, trusted *protocol.StakeDocument, epoch uint64) *witnessQuery {
@@ -108,7 +116,7 @@ func (q *witnessQuery) gatherListedWitnesses(ctx context.Context, gateways []*Ga
 		Endpoints: witnesses, RequiredCount: q.shard.config.Witnesses, MinAskedCount: reachedCount,
 		HedgeDelay: witnessHedgeDelay, SendRequest: q.askWitness, ShouldDrain: true,
 		AwaitRetry: func(ctx context.Context, retryCount int, err error) bool {
-			delay := max(time.Duration(retryCount)*witnessRetryDelay, failover.FindRetryAfter(err))
+			delay := max(witnessRetryDelay<<retryCount-witnessRetryDelay, failover.FindRetryAfter(err))
 			return q.claimKnown != nil && awaitClaim(ctx, failover.AddJitter(delay))
 		},
 		AcceptResponse: func(witness *Gateway, hash *protocol.Hash) error {
@@ -121,6 +129,9 @@ func (q *witnessQuery) gatherListedWitnesses(ctx context.Context, gateways []*Ga
 			case slices.Contains(operators, witness.Operator):
 				return fmt.Errorf("operator %q is already counted", witness.Operator)
 			}
+			if hash != nil {
+				witness.confirmation.Store(&confirmation{q.shard.id, q.epoch, *hash})
+			}
 			operators = append(operators, witness.Operator)
 			return nil
 		},
@@ -131,6 +142,9 @@ func (q *witnessQuery) gatherListedWitnesses(ctx context.Context, gateways []*Ga
 	}
 	err := plan.Gather(ctx)
 	q.examinations.Wait()
+	if transientErr := q.transientErr.Load(); err != nil && transientErr != nil && failover.FindRetryAfter(err) == 0 {
+		err = errors.Join(err, *transientErr) // A timeout has no errors of the witnesses that were being retried.
+	}
 	if err != nil {
 		err = fmt.Errorf("%w: the end of epoch %d of shard %d: %w", ErrUnconfirmed, q.epoch, q.shard.id, err)
 	}
@@ -202,6 +216,9 @@ func (q *witnessQuery) askWitness(ctx context.Context, witness *Gateway) (*proto
 	if err != nil && requestCtx.Err() != nil {
 		q.hasSilentWitness.Store(true)
 	}
+	if failover.FindRetryAfter(err) > 0 {
+		q.transientErr.Store(new(fmt.Errorf("%w (%s)", err, witness)))
+	}
 	// Without a hash, a witness can know of a newer document only if the trusted committee may have retired.
 	isInformed := err == nil || (!q.isOnTime && requestCtx.Err() == nil && failover.FindRetryAfter(err) == 0)
 	if isInformed && !q.isOnTime {
@@ -233,6 +250,9 @@ func extendContext(ctx context.Context, minDuration time.Duration) (context.Cont
 // fetchClosingHash takes the hash from a chain of one step if the client is on time, because a gateway holds that
 // request until the epoch closes. It responds to a request for the hash at once, which a waking client depends on.
 func (q *witnessQuery) fetchClosingHash(ctx context.Context, witness *Gateway) (*protocol.Hash, error) {
+	if known := witness.confirmation.Load(); known != nil && known.shard == q.shard.id && known.epoch == q.epoch {
+		return &known.hash, nil
+	}
 	if !q.isOnTime || witness.Shard != q.shard.id {
 		hash, err := witness.Provider.FetchClosingHash(ctx, q.shard.id, q.epoch)
 		if err != nil {

@@ -26,6 +26,8 @@ const (
 	// StallReportInterval and holds the request. A response that ends after a report releases the request, and leaves a
 	// transaction in the gateway's pool.
 	HoldQuery = "stall=hold"
+	// ResumeQuery is HoldQuery that also permits a Resumption before the result.
+	ResumeQuery = "stall=resume"
 	// StallReportInterval is the time between two stall reports of one response. The rest of protocol.StallProofLifetime covers the
 	// age of a proof, and the time in which a gateway responds to its held requests after the stall.
 	StallReportInterval = 12 * time.Second
@@ -99,6 +101,20 @@ func (r *Refusal) Code(c *codec.Codec) {
 	c.Varint(&r.RetryAfterMillis)
 }
 
+// Resumption precedes the result of a held request if the epoch of its stall reports has closed. Every waiting client then needs
+// the next stake document and its witnesses.
+type Resumption struct {
+	Chain []byte // The encoding of the protocol.Chain from that epoch to the next.
+	// WitnessDelayMillis is the time for which the client should wait before it asks witnesses. It spreads their connections.
+	WitnessDelayMillis uint64
+}
+
+// Code implements codec.Value.
+func (r *Resumption) Code(c *codec.Codec) {
+	c.Bytes(&r.Chain, MaxMessageBytes)
+	c.Varint(&r.WitnessDelayMillis)
+}
+
 // Message responds to one element of a request, with either Receipt or Refusal. A refusal of a whole request has the Index 0.
 // A stall report has only Stall.
 type Message struct {
@@ -111,6 +127,8 @@ type Message struct {
 	// Tariff accompanies a refusal that the current fee or block time explains.
 	Tariff *protocol.TariffProof
 	Stall  *protocol.StallProof // Of the gateway's own shard.
+	// Resumption is the only field of its message. The encoding of any other message ends before it.
+	Resumption *Resumption
 }
 
 // Code implements codec.Value.
@@ -121,6 +139,12 @@ func (m *Message) Code(c *codec.Codec) {
 	codec.Optional(c, &m.Refusal, (*Refusal).Code)
 	codec.Optional(c, &m.Tariff, (*protocol.TariffProof).Code)
 	codec.Optional(c, &m.Stall, (*protocol.StallProof).Code)
+	if c.IsDecoding() && len(c.Buffer()) > 0 {
+		m.Resumption = &Resumption{}
+	}
+	if m.Resumption != nil {
+		m.Resumption.Code(c)
+	}
 }
 
 // DecodeReceipt returns the unverified proof in m.Receipt, which has exactly one receipt.

@@ -26,6 +26,27 @@ type blockReferences struct {
 	references []receiptReference
 }
 
+// cachedHeaderProof is the proof of the header at height under tip.
+type cachedHeaderProof struct {
+	height uint64
+	tip    *protocol.CertifiedHeader
+	proof  protocol.HeaderProof
+}
+
+// proveRecentHeader proves the header at height under the newest one. It keeps the last proof, because after a stall thousands of
+// held requests would each read the same header from the disk.
+func (s *Service) proveRecentHeader(height uint64) (protocol.HeaderProof, error) {
+	tip := s.config.Follower.GetView().Tip
+	if cached := s.headerProof.Load(); cached != nil && cached.height == height && cached.tip == tip {
+		return cached.proof, nil
+	}
+	proof, err := s.config.Chain.ProveHeader(height, tip)
+	if err == nil {
+		s.headerProof.Store(&cachedHeaderProof{height, tip, proof})
+	}
+	return proof, err
+}
+
 // receiptBuffers holds *[]protocol.Receipt, because a proof needs a copy of its receipts only until it is encoded.
 var receiptBuffers = sync.Pool{New: func() any { return new([]protocol.Receipt) }}
 

@@ -116,7 +116,7 @@ func (r *replyStream) addReceipts(ctx context.Context, outcomes []subscription.O
 		}
 	}
 	var err error
-	if block.header, err = r.service.config.Chain.ProveHeader(source.Height, r.service.config.Follower.GetView().Tip); err == nil {
+	if block.header, err = r.service.proveRecentHeader(source.Height); err == nil {
 		r.addResult(ctx, proveReferences(&block))
 		return
 	}

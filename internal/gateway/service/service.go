@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -73,7 +74,9 @@ type Service struct {
 	signatureQueue *workQueue // Batches of clients without recent results.
 
 	heldRequests *fairshare.Pool // The single requests that wait through a stall.
+	heldCount    atomic.Uint64   // Of all requests that have been held.
 	singleTimers sharedTimers
+	headerProof  atomic.Pointer[cachedHeaderProof]
 
 	chains    *chainCache
 	status    statusCache

@@ -45,6 +45,7 @@ func newSingleHandler[T any, P interface {
 				wait := &singleWait{
 					writer: writer, query: query, isHTTP1: isHTTP1, detach: detach, selectSource: httplimit.GetClient(ctx).SelectSource,
 					heldRequests: s.heldRequests, timers: &s.singleTimers, getStallProof: s.getStallProof,
+					heldCount: &s.heldCount, buildResumption: s.buildResumption,
 				}
 				err = serve(ctx, writer, decoded, wait.streamOutcomes)
 			}
@@ -55,7 +56,7 @@ func newSingleHandler[T any, P interface {
 				writeSingleRefusal(writer, refusal)
 			}
 		}
-		if len(body) > maxDetachedBodyBytes || query != single.HoldQuery || s.getStallProof() == nil {
+		if len(body) > maxDetachedBodyBytes || !permitsStallReports(query) || s.getStallProof() == nil {
 			respond(request.Context(), writer, nil)
 			return
 		}

@@ -1,9 +1,11 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/nalora/nalora/api/single"
@@ -24,6 +26,9 @@ const (
 	maxDetachedBodyBytes = 2048
 	// minStallCheckInterval is also the time in which a request that cannot be held can still get a stored receipt or a refusal.
 	minStallCheckInterval = time.Second
+	// witnessSpacing is the time that one core leaves to each held request's witnesses. The gateways of a shard are each other's
+	// witnesses, so each gets two connections per request that it has held, beside its new clients.
+	witnessSpacing = 3 * time.Millisecond
 )
 
 // errReleased ends a response after a stall report, without a further message. A transaction stays in the pool.
@@ -38,17 +43,43 @@ func (s *Service) getStallProof() *protocol.StallProof {
 	return summary.StallProof
 }
 
+func permitsStallReports(query string) bool {
+	return query == single.HoldQuery || query == single.ResumeQuery
+}
+
+// buildResumption returns nil while stalledEpoch is open. laterCount requests were held after the one that gets it. Those ask
+// their witnesses first, because a client accepts no delay that exceeds its wait so far.
+func (s *Service) buildResumption(stalledEpoch, laterCount uint64) *single.Resumption {
+	if s.config.Follower.GetView().Version.Committee.Document.Epoch <= stalledEpoch {
+		return nil
+	}
+	path := protocol.ChainPath(s.network, s.config.Shard, protocol.ChainStrict, stalledEpoch, stalledEpoch+1)
+	chain, err := s.chains.getOrBuild(path, func() ([]byte, error) {
+		return s.buildChain(stalledEpoch, stalledEpoch+1, protocol.ChainStrict)
+	})
+	if err != nil { // The client then requests the chain, and gets this error.
+		return nil
+	}
+	delay := time.Duration(min(laterCount, maxHeldRequests)) * witnessSpacing / time.Duration(max(1, s.config.CoreCount))
+	return &single.Resumption{Chain: chain, WitnessDelayMillis: uint64(delay.Milliseconds())}
+}
+
 // singleWait is the wait of one request of the package single. It sends no heartbeats.
 type singleWait struct {
-	writer        http.ResponseWriter
-	query         string
-	isHTTP1       bool
-	detach        func() // If not nil, it is called once the request is held.
-	selectSource  func() fairshare.Source
-	heldRequests  *fairshare.Pool
-	timers        *sharedTimers
-	getStallProof func() *protocol.StallProof
+	writer          http.ResponseWriter
+	query           string
+	isHTTP1         bool
+	detach          func() // If not nil, it is called once the request is held.
+	selectSource    func() fairshare.Source
+	heldRequests    *fairshare.Pool
+	timers          *sharedTimers
+	getStallProof   func() *protocol.StallProof
+	heldCount       *atomic.Uint64
+	buildResumption func(stalledEpoch, laterCount uint64) *single.Resumption
 
+	heldNumber            uint64 // The value of heldCount with this request.
+	stalledEpoch          uint64 // Of the newest stall report.
+	hasResumed            bool   // The response has its single.Resumption, or can no longer get one.
 	startedAt, reportedAt time.Time
 	lease                 *fairshare.Lease // Of heldRequests, from the first stall report on.
 	revoked               chan struct{}    // Closed when another request takes lease.
@@ -74,7 +105,7 @@ func (w *singleWait) streamOutcomes(ctx context.Context, reply *replyStream, sou
 			return ctx.Err()
 		case <-source.Ready():
 			if w.lease != nil { // Thousands of held requests become ready at once.
-				err = httplimit.ChargeBacklog(ctx, messageCost)
+				err = cmp.Or(httplimit.ChargeBacklog(ctx, messageCost), w.reportResumption())
 			}
 			if err == nil {
 				err = reply.sendOutcomes(ctx, source.TakeOutcomes())
@@ -94,6 +125,18 @@ func (w *singleWait) streamOutcomes(ctx context.Context, reply *replyStream, sou
 		}
 	}
 	return err
+}
+
+// reportResumption writes the single.Resumption that precedes the first result, which leaves in the same packet.
+func (w *singleWait) reportResumption() error {
+	if w.query != single.ResumeQuery || w.hasResumed {
+		return nil
+	}
+	w.hasResumed = true
+	if resumption := w.buildResumption(w.stalledEpoch, w.heldCount.Load()-w.heldNumber); resumption != nil {
+		return single.WriteMessage(w.writer, &single.Message{Resumption: resumption})
+	}
+	return nil
 }
 
 func (w *singleWait) findDeadline() time.Time {
@@ -117,18 +160,22 @@ func (w *singleWait) findNextCheck(now time.Time) time.Time {
 // rate of reports, so they are not charged.
 func (w *singleWait) reportStall(now time.Time) error {
 	proof := w.getStallProof()
-	if w.query != single.HoldQuery || proof == nil {
+	if !permitsStallReports(w.query) || proof == nil {
 		return nil
 	}
 	if w.lease == nil {
 		revoked := make(chan struct{})
 		w.lease, w.revoked = w.heldRequests.NewLease(w.selectSource(), func() { close(revoked) }), revoked
-		w.isReleasing = !w.lease.Resize(1)
+		if w.isReleasing = !w.lease.Resize(1); w.isReleasing {
+			w.hasResumed = true
+		} else {
+			w.heldNumber = w.heldCount.Add(1)
+		}
 		if w.isHTTP1 { // A released connection would otherwise stay open.
 			w.writer.Header().Set("Connection", "close")
 		}
 	}
-	w.reportedAt = now
+	w.reportedAt, w.stalledEpoch = now, proof.Epoch
 	err := errors.Join(single.WriteMessage(w.writer, &single.Message{Stall: proof}), http.NewResponseController(w.writer).Flush())
 	if err == nil && w.detach != nil && !w.isReleasing {
 		w.detach()

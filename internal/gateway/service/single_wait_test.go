@@ -18,6 +18,7 @@ import (
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/core/health"
+	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/internal/gateway/subscription"
 	"github.com/nalora/nalora/internal/httpserver/fairshare"
 	"github.com/nalora/nalora/protocol"
@@ -113,6 +114,7 @@ func (f *waitFixture) startRequest(query string) <-chan waitResult {
 		wait := &singleWait{
 			writer: recorder, query: query, isHTTP1: true,
 			selectSource: func() fairshare.Source { return source }, heldRequests: f.heldRequests, timers: &f.service.singleTimers,
+			heldCount: &f.service.heldCount,
 			getStallProof: func() *protocol.StallProof {
 				if !f.isStalled.Load() {
 					return nil
@@ -191,4 +193,41 @@ func TestFullGatewayReleasesNewRequests(t *testing.T) {
 		require.Empty(t, first)
 		require.Empty(t, second)
 	})
+}
+
+func TestHeldRequestGetsTheChainAndItsTurnIfItsEpochHasClosed(t *testing.T) {
+	f := newFixture(t, func(options *ledgertest.Options) { options.EpochDuration = time.Minute })
+	trusted := f.source.State.Head().Committee.Document
+	f.health.Store(newStallSummary(f.appliedHeight))
+	var bodies []io.Reader
+	for nonce, query := range []string{single.ResumeQuery, single.ResumeQuery, single.HoldQuery} {
+		body := codec.Encode(&single.TransferRequest{Transaction: f.signTransfer(1, uint64(nonce)+1).Bytes()})
+		request, err := http.NewRequestWithContext(f.ctx, http.MethodPost, f.url+single.TransferPath+"?"+query, bytes.NewReader(body))
+		require.NoError(t, err)
+		response, err := f.httpClient.Do(request)
+		require.NoError(t, err)
+		defer func() { _ = response.Body.Close() }()
+		_, err = single.ReadMessage(response.Body)
+		require.NoError(t, err)
+		bodies = append(bodies, response.Body)
+	}
+	f.source.CloseEpoch()
+	f.commitBatches(len(bodies))
+
+	for index, body := range bodies {
+		message, err := single.ReadMessage(body)
+		require.NoError(t, err)
+		if laterCount := len(bodies) - 1 - index; laterCount > 0 {
+			expectedDelay := time.Duration(laterCount) * witnessSpacing / time.Duration(f.service.config.CoreCount)
+			require.EqualValues(t, expectedDelay.Milliseconds(), message.Resumption.WitnessDelayMillis)
+			var chain protocol.Chain
+			require.NoError(t, codec.Decode(message.Resumption.Chain, &chain))
+			_, _, err = chain.Verify(f.network.ID, &trusted, 1, protocol.ChainHops)
+			require.NoError(t, err)
+			message, err = single.ReadMessage(body)
+			require.NoError(t, err)
+		}
+		require.Nil(t, message.Resumption)
+		require.EqualValues(t, index+1, f.verifyReceipts(message.Receipt)[0].Nonce)
+	}
 }

@@ -1,0 +1,52 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/api/single"
+	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
+)
+
+func TestPhoneInABacklogRarelyHedgesAfterItsProofHasExpired(t *testing.T) {
+	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+		const stall, backlog = 5 * time.Second, 40 * time.Second
+		n.shards[0].setFaults(&gatewayFault{reportInterval: single.StallReportInterval, resultDelay: backlog})
+		n.shards[0].stallFor(stall)
+		time.AfterFunc(stall, func() {
+			for _, gateway := range n.shards[0].gateways {
+				if gateway.openRequestCount.Load() == 0 {
+					gateway.fault.Store(&gatewayFault{refusal: api.NewRefusal(api.RefusalCode_REFUSAL_CODE_OVERLOADED, "")})
+				}
+			}
+		})
+		_, cost := wallet.settlePayment(0)
+		require.LessOrEqual(t, cost.requestCount, int64(1+4)) // The hedges are at the earliest at 20, 27, 34 and 41 s.
+		require.Less(t, cost.duration, stall+backlog+time.Second)
+	})
+}
+
+func TestStallPastTheEndOfAnEpochCostsOnlyTheWitnessesInTheirTurn(t *testing.T) {
+	for name, test := range map[string]struct{ stall, requestedDelay, expectedDelay time.Duration }{
+		"requested delay":              {70 * time.Second, 25 * time.Second, 25 * time.Second},
+		"past the next epoch's end":    {110 * time.Second, 40 * time.Second, 40 * time.Second},
+		"longer than any gateway's":    {70 * time.Second, time.Hour, 45 * time.Second},
+		"longer than the phone's wait": {10 * time.Second, time.Hour, 10 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnNetwork(t, ledgertest.Options{EpochDuration: time.Minute}, func(t *testing.T, n *mockNetwork) {
+				wallet := n.newPhone()
+				wallet.settlePayment(0)
+				time.Sleep(55 * time.Second)
+				n.shards[0].setFaults(&gatewayFault{reportInterval: single.StallReportInterval, witnessDelay: test.requestedDelay})
+				n.shards[0].stallFor(test.stall)
+				_, cost := wallet.settlePayment(0)
+				require.Equal(t, []int64{1 + 2, 1 + 2}, []int64{cost.dialCount, cost.requestCount})
+				require.InDelta(t, test.stall+test.expectedDelay, cost.duration, float64(time.Second))
+			})
+		})
+	}
+}
