@@ -22,6 +22,16 @@ Views do not order the branches there, so those slices are refused by their bloc
 
 **Cost.** One more file, `signer/restarts.log`. Undelivered transfers of kept blocks wait until the source continues. After an order that never took effect, credits pause for about a second.
 
-**Left open.** A reverted block of a later epoch whose time is ahead of the order is not recognized. A destination's validator that loses its signer directory forgets the promise until a peer passes the order on. A node that joins after the union has replaced its keys cannot verify an older order.
+**Left open.** A reverted block of a later epoch whose time is ahead of the order is not recognized. A node that joins after the union has replaced its keys cannot verify an older order.
 
 **Tests.** `TestSliceThatAnAbsentValidatorHasBufferedIsNotCreditedAfterTheCeremony`, `TestBufferedSliceOfAnAbandonedLaterEpochIsNotCredited`, and `TestOrderThatNeverTookEffectDoesNotBlockCredits` for the revocation.
+
+## A validator that loses the order
+
+**Found by** reading. A validator without `signer/restarts.log` voted for abandoned slices until the exchange of tips had brought each order back.
+
+**Fix.** After every start it votes for no slice until it has the orders of a quorum, and of a third with complete vote logs. If its whole shard has lost them, the source's witnesses send their newest order.
+
+**Cost.** One request to each member per start.
+
+**Tests.** `TestValidatorThatHasLostItsSignerDirectoryHasEveryOrderOnceItVotes` and `TestOrderSyncNeedsAQuorumAndAThirdThatHasLostNoOrder`. No simulated run credited such a slice without the fix: the exchange won each race.

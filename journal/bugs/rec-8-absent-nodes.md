@@ -15,3 +15,9 @@
 
 **Tests.** `TestCeremonyWaitsForAnAbsentNodeUnlessTheOrderNamesIt`, `TestSurveyHearsANodeThatJoinedAfterTheSnapshot`, `TestSurveyListsAnArchiveThatIsAheadOrUnreachable`,
 `TestRestartedNodeFindsArchivedBlocksAboveItsTip` and `TestRestartCeremonyEndsTheStallOfAMistakenRestoredFlag`, which now expects the refusal before it names its absent validator.
+
+## More absent nodes than an order can name
+
+**Found by** reading. A follower could report 1,024 absent nodes and an order names at most 512, so no order could pass. A longer report was also cut off at its last entries, absent or not.
+
+**Fix.** Beyond 512, the peer that reports the most counts as absent instead. A full report drops its covered entries first. `TestOrderCanNameEveryAbsentNodeOfASurvey` shows it.

@@ -66,7 +66,7 @@ func (e *Engine) respondToProbe(now time.Time, prober peer.ID, nonce uint64) {
 			e.resetBackoff()
 		}
 	}
-	reply := &ProbeReply{Nonce: nonce, IsLogComplete: e.log.signer.IsComplete}
+	reply := &ProbeReply{Nonce: nonce, IsLogComplete: e.isLogTrusted()}
 	if isMember {
 		reply.ProberVote = epoch.members[index].newestVote
 	}

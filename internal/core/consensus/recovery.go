@@ -81,7 +81,7 @@ func (e *Engine) evaluateProbe(now time.Time) {
 	e.discountOldLogs()
 	if epoch.isMember() {
 		probe.responders[epoch.selfIndex] = responderIncomplete
-		if e.log.signer.IsComplete {
+		if e.isLogTrusted() {
 			probe.responders[epoch.selfIndex] = responderComplete
 		}
 	}

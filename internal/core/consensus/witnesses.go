@@ -57,7 +57,14 @@ func (e *Engine) pollWitnesses(now time.Time) (isDone bool) {
 	if e.witnessDeadline.IsZero() {
 		e.witnessDeadline = now.Add(activeReplyTimeout)
 	}
-	return (e.config.Application.QueryWitnesses() || e.pollDeadline(now, e.witnessDeadline)) && !e.epoch.isSuccessorClaimed
+	isComplete := e.config.Application.QueryWitnesses()
+	e.epoch.hasAllWitnesses = (e.epoch.hasAllWitnesses || isComplete) && !e.epoch.isSuccessorClaimed
+	return (isComplete || e.pollDeadline(now, e.witnessDeadline)) && !e.epoch.isSuccessorClaimed
+}
+
+// isLogTrusted reports whether the log counts as complete in a probe. Only the witnesses can tell a moved log from an old backup.
+func (e *Engine) isLogTrusted() bool {
+	return e.log.signer.IsComplete && (!e.config.IsCopied || e.epoch.hasAllWitnesses || e.recovery.phase >= PhaseActive)
 }
 
 // detectForgottenVote examines a valid certificate for a signature of this validator that its log lacks.

@@ -15,15 +15,15 @@ import (
 // The order also reverts the credits of its abandoned transfers, which a lost node of one of its StalledShards may hold. So the
 // slices of such a shard from before the order are refused too, until a quorum of its members shows that it has continued.
 
-// revocation is the progress of the check whether an order has abandoned any block of one other shard.
+// revocation is the progress of the check whether an order has abandoned any block of one shard.
 type revocation struct {
 	needsCheck bool // A slice was refused since the last requests.
 	revokers   []peer.ID
-	hasQuorum  bool
+	isProved   bool
 }
 
 // isRevoked reports whether the order can no longer take effect.
-func (r *orderRecord) isRevoked() bool { return r.revocations[r.Shard].hasQuorum }
+func (r *orderRecord) isRevoked() bool { return r.revocations[r.Shard].isProved }
 
 // precedesRestart reports whether source is of the order's shard, not before its epoch, and older than its view. Views start anew in
 // each epoch, so in a later one only the block time tells the branches apart.
@@ -37,7 +37,7 @@ func (r *orderRecord) precedesRestart(source *protocol.CertifiedHeader) bool {
 func (c *Checker) matchOrders(shard protocol.ShardID, predicate func(*orderRecord) bool) (isMatched bool) {
 	for _, record := range c.orders {
 		check := record.revocations[shard]
-		if check != nil && shard != c.shard && !check.hasQuorum && !record.isRevoked() && predicate(record) {
+		if check != nil && shard != c.shard && !check.isProved && !record.isRevoked() && predicate(record) {
 			check.needsCheck, isMatched = true, true
 		}
 	}
@@ -61,6 +61,20 @@ func (c *Checker) isReverted(source *protocol.CertifiedHeader) bool {
 		return record.precedesRestart(source) && (vote.Epoch > record.Epoch || vote.View > record.BlockView) &&
 			vote.HeaderHash != record.BlockHash
 	})
+}
+
+// isClosingAbandoned reports whether a recorded order reverts the epoch change of closing, which this node's chain has not accepted.
+func (c *Checker) isClosingAbandoned(closing *protocol.CertifiedHeader) bool {
+	header := &closing.Header
+	return c.config.Chain.GetCommitted().PeerDocuments[header.Shard].Epoch <= header.Epoch &&
+		slices.ContainsFunc(c.orders, func(record *orderRecord) bool {
+			isAbandoned := record.precedesRestart(closing) && closing.Certificate.Vote.HeaderHash != record.BlockHash &&
+				header.Time < record.IssuedAt && !record.isRevoked()
+			if isAbandoned && header.Shard != c.shard {
+				record.revocations[header.Shard].needsCheck = true
+			}
+			return isAbandoned
+		})
 }
 
 // ListRestartedShards returns the shards with an order that names this one as stalled, and is newer than blockTime. Such an order
@@ -120,6 +134,23 @@ func (r *orderRecord) isBypassedBy(last *protocol.CertifiedHeader) bool {
 	return vote.Epoch == r.Epoch && vote.View < r.view && (vote.View > r.BlockView || last.Header.IsClosing())
 }
 
+// revokeBypassedOrders finds the orders of this shard that it has resumed without. A node that returns with abandoned blocks has
+// bypassed the order too, but none of its blocks is newer than the order.
+func (c *Checker) revokeBypassedOrders() {
+	for _, record := range c.orders {
+		if record.Shard != c.shard || record.isDecided || c.config.Chain.GetCommitted().Header.Time < record.IssuedAt {
+			continue
+		}
+		var last *protocol.CertifiedHeader
+		record.isDecided = true
+		c.config.Executor.Go(func() { last = c.readLastHeader(record.Epoch) }, func(time.Time) {
+			isBypassed := record.isBypassedBy(last)
+			record.revocations[c.shard].isProved = isBypassed
+			record.isDecided = isBypassed || (last != nil && last.Header.Epoch == record.Epoch && last.Certificate.Vote.View >= record.view)
+		})
+	}
+}
+
 // serveRevocation responds if this shard has bypassed its own order, or has a final block that is newer than another shard's.
 func (c *Checker) serveRevocation(requester peer.ID, order *ceremony.Order) {
 	record, blockTime := newOrderRecord(order), c.config.Chain.GetCommitted().Header.Time
@@ -138,7 +169,7 @@ func (c *Checker) handleRevocation(from peer.ID, shard protocol.ShardID, hash pr
 	}
 	if check := record.revocations[shard]; check != nil && !slices.Contains(check.revokers, from) {
 		check.revokers = append(check.revokers, from)
-		check.hasQuorum = check.hasQuorum ||
+		check.isProved = check.isProved ||
 			protocol.IsQuorum(c.sumStake(shard, func(id peer.ID) bool { return slices.Contains(check.revokers, id) }))
 	}
 }

@@ -27,6 +27,7 @@ type Directory interface {
 	FindShard(id peer.ID) (shard protocol.ShardID, isMember bool)
 	IsCandidate(id peer.ID) bool
 	ListFollowers() []peer.ID
+	RefuseAbandoned(isAbandoned func(closing *protocol.CertifiedHeader) bool)
 }
 
 // Config holds the dependencies of a Checker.
@@ -41,6 +42,8 @@ type Config struct {
 	FS        vfs.FS
 	// SignerDirectory receives EvidenceFileName and OrdersFileName, so that they outlast the loss of the data directory.
 	SignerDirectory string
+	// CreditedPath optionally names the store.Log in the data directory that keeps the newest credited header of each other shard.
+	CreditedPath string
 	// ListSources returns the nodes that this one syncs from.
 	ListSources func() []peer.ID
 	// ObserveHeader receives each verified header above the tip while the node is asking, and a peer that is ahead.
@@ -67,6 +70,8 @@ type Checker struct {
 	network protocol.NetworkID
 
 	credited       creditedHeaders
+	creditedLog    creditedLog
+	previousTip    *protocol.CertifiedHeader // The tip before the commit in progress, or nil.
 	query          witnessQuery
 	outboxQueries  []outboxQuery // By shard.
 	survey         surveyState
@@ -76,6 +81,7 @@ type Checker struct {
 	ownOrder       *orderRecord   // See RequireCursors. It is nil if no cursors are needed.
 	orders         []*orderRecord // In ascending order of view.
 	isSavingOrders bool
+	orderSync      orderSync
 	busyPeers      map[peer.ID]bool // Their previous message is still in progress.
 	offenders      retry.Penalties
 	// aheadHeader is the highest verified header that the tip has yet to reach, or nil.
@@ -102,13 +108,24 @@ func Open(config Config) (*Checker, error) {
 	if err := errors.Join(c.loadEvidence(), c.loadOrders()); err != nil {
 		return nil, err
 	}
-	config.Chain.OnCommit(func(_ time.Time, results []*ledger.Result, _ *protocol.CertifiedHeader) {
-		for _, result := range results {
-			c.credited.addSlices(result.Block.Body.Slices)
-		}
-	})
+	c.previousTip = config.Chain.Tip()
+	config.Chain.OnCommit(c.handleCommit)
+	config.Directory.RefuseAbandoned(c.isClosingAbandoned)
 	c.loadCreditedHeaders()
 	return c, nil
+}
+
+func (c *Checker) handleCommit(_ time.Time, results []*ledger.Result, tip *protocol.CertifiedHeader) {
+	for _, result := range results {
+		c.credited.addSlices(result.Block.Body.Slices)
+	}
+	c.saveCreditedHeaders()
+	if len(results) == 0 && c.previousTip != nil { // A snapshot can be of another branch, and only its holders can compare them.
+		for _, id := range c.listLocalPeers() {
+			c.sendMessage(id, &message{isRequest: true, epoch: c.getDocument().Epoch, header: c.previousTip})
+		}
+	}
+	c.previousTip = tip
 }
 
 func (c *Checker) getDocument() *protocol.StakeDocument {
@@ -151,7 +168,13 @@ func (c *Checker) Handle(now time.Time, from peer.ID, payload []byte) error {
 	case received.revokedOrderHash != nil:
 		c.handleRevocation(from, shard, *received.revokedOrderHash)
 	case received.evidence != nil:
-		err = c.handleEvidence(from, received.evidence)
+		if received.order == nil || record != nil { // An order that this node cannot verify may resolve the fork.
+			err = c.handleEvidence(from, received.evidence)
+		}
+	case shard == c.shard && received.knownOrders != nil:
+		c.serveOrder(from, *received.knownOrders)
+	case shard == c.shard && received.isOrderResponse:
+		c.handleOrderResponse(from, received, record)
 	case shard != c.shard && received.outboxRequest != nil:
 		c.serveOutboxProof(from, shard, received.outboxRequest)
 	case shard != c.shard && received.outboxProof != nil:
@@ -173,8 +196,14 @@ func (c *Checker) Handle(now time.Time, from peer.ID, payload []byte) error {
 }
 
 func (c *Checker) respondToOtherShard(requester peer.ID, shard protocol.ShardID, epoch uint64, record *orderRecord) {
+	if c.creditedLog.isLoading {
+		return
+	}
 	pending := c.findPendingHeader(shard)
 	response := &message{epoch: epoch, header: pickHigher(c.credited[shard], pending), hasPendingSlices: pending != nil}
+	if own := c.findNewestOwnOrder(func(*orderRecord) bool { return true }); own != nil {
+		response.order = own.Order // The requester's whole shard may have lost it.
+	}
 	if record != nil && record.isSaved && !record.isRevoked() &&
 		(c.config.MayConfirmOrder == nil || c.config.MayConfirmOrder(c.tickedAt, record.Order)) {
 		response.recordedOrderHash = &record.hash

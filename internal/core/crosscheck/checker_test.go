@@ -26,6 +26,7 @@ type fixture struct {
 	checker         *Checker
 	branch          *ledgertest.Chain
 	observedHeights []uint64
+	sentMessages    map[peer.ID]*message // The last one to each peer.
 }
 
 func (f *fixture) GetCommittee(protocol.ShardID) *protocol.Committee {
@@ -34,7 +35,12 @@ func (f *fixture) GetCommittee(protocol.ShardID) *protocol.Committee {
 func (*fixture) GetEpochChange(protocol.ShardID, uint64) *protocol.EpochChange { return nil }
 func (*fixture) ListFollowers() []peer.ID                                      { return []peer.ID{gatewayID} }
 func (*fixture) IsCandidate(peer.ID) bool                                      { return false }
-func (*fixture) Send(peer.ID, peer.Topic, []byte)                              {}
+func (*fixture) RefuseAbandoned(func(*protocol.CertifiedHeader) bool)          {}
+
+func (f *fixture) Send(to peer.ID, _ peer.Topic, payload []byte) {
+	f.sentMessages[to] = new(message)
+	_ = codec.Decode(payload, f.sentMessages[to])
+}
 
 // FindShard places the keys of GetCommittee in shard 1.
 func (f *fixture) FindShard(id peer.ID) (protocol.ShardID, bool) {
@@ -55,17 +61,23 @@ func newFixtureWithChain(t *testing.T, shardCount int, chainConfig chain.Config)
 		chaintest.AppendTransfers(f.branch, 0, 2)
 	}
 	f.AdvanceTo(3)
+	f.openChecker(t)
+	return f
+}
+
+func (f *fixture) openChecker(t *testing.T) {
+	t.Helper()
+	f.sentMessages = map[peer.ID]*message{}
 	var err error
 	f.checker, err = Open(Config{
 		Chain: f.Chain, Directory: f, Network: f, Executor: f.Executor, Random: rand.New(rand.NewPCG(1, 1)),
 		Logger: slog.New(slog.DiscardHandler), FS: f.Disk, SignerDirectory: "/", ListSources: func() []peer.ID { return nil },
-		ObserveLaterCertificate: func(*protocol.Certificate) {},
+		CreditedPath: "/credited.log", ObserveLaterCertificate: func(*protocol.Certificate) {},
 		ObserveHeader: func(_ time.Time, certified *protocol.CertifiedHeader, _ peer.ID) {
 			f.observedHeights = append(f.observedHeights, certified.Header.Height)
 		},
 	})
 	require.NoError(t, err)
-	return f
 }
 
 func (f *fixture) receiveMessage(from peer.ID, received *message) error {

@@ -2,14 +2,43 @@ package crosscheck
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
-// maxScannedBlocks bounds the blocks that a start reads to find the newest slice of each other shard.
-const maxScannedBlocks = 4096
+const (
+	// maxScannedBlocks bounds the blocks that a start reads to find the newest slice of each other shard.
+	maxScannedBlocks = 4096
+	// creditedSaveInterval is the number of blocks between two writes of Config.CreditedPath.
+	creditedSaveInterval = 1024
+)
+
+var tagCredited = codec.Tag{Domain: "WC", Version: 1}
+
+// creditedLog is the state of Config.CreditedPath.
+type creditedLog struct {
+	isLoading, isSaving bool
+	height              uint64 // Of the tip at the last write, or 0.
+}
+
+// creditedRecord is the only record of Config.CreditedPath.
+type creditedRecord struct {
+	height  uint64 // The headers cover the blocks up to it.
+	headers creditedHeaders
+}
+
+func (r *creditedRecord) Code(c *codec.Codec) {
+	c.Tag(tagCredited)
+	c.Varint(&r.height)
+	codec.List(c, (*[]*protocol.CertifiedHeader)(&r.headers), protocol.MaxShards, func(header **protocol.CertifiedHeader, c *codec.Codec) {
+		codec.Optional(c, header, (*protocol.CertifiedHeader).Code)
+	})
+}
 
 // creditedHeaders holds, by source shard, the newest header that a finalized slice carried, or nil.
 type creditedHeaders []*protocol.CertifiedHeader
@@ -47,21 +76,45 @@ func (c *Checker) findPendingHeader(source protocol.ShardID) *protocol.Certified
 	return headers[source]
 }
 
-// loadCreditedHeaders reads the newest blocks off the loop, until it has a header of every shard that has sent a slice.
+// readCreditedRecord returns an empty record if the log is absent or unreadable, since other members respond too. It runs off the loop.
+func (c *Checker) readCreditedRecord() creditedRecord {
+	var record creditedRecord
+	log, records, err := store.OpenLog(c.config.FS, c.config.CreditedPath)
+	if err == nil {
+		err = log.Abandon()
+	}
+	if err == nil && len(records) > 0 {
+		err = codec.Decode(records[0], &record)
+	}
+	if err != nil {
+		c.config.Logger.Warn("discarding the stored headers of other shards",
+			"error", errors.Join(err, c.config.FS.RemoveAll(c.config.CreditedPath)))
+	}
+	if err != nil || len(record.headers) != len(c.credited) {
+		return creditedRecord{headers: make(creditedHeaders, len(c.credited))}
+	}
+	return record
+}
+
+// loadCreditedHeaders reads Config.CreditedPath off the loop, and the later blocks until it has a header of every shard that has sent
+// a slice.
 func (c *Checker) loadCreditedHeaders() {
 	committed := c.config.Chain.GetCommitted()
 	var missingShards []int
 	for shard, channel := range committed.Channels {
-		if channel.Inbox.Size > 0 || channel.Acknowledged > 0 {
+		if channel.Inbox.Size > 0 || channel.Acknowledged > 0 || channel.PeerEpoch > 0 {
 			missingShards = append(missingShards, shard)
 		}
 	}
-	if len(missingShards) == 0 {
+	if len(missingShards) == 0 || c.config.CreditedPath == "" {
 		return
 	}
+	c.creditedLog.isLoading = true
+	var stored creditedRecord
 	found, tipHeight := make(creditedHeaders, len(c.credited)), committed.Header.Height
 	c.config.Executor.Go(func() {
-		for height := tipHeight; len(missingShards) > 0 && height > 0 && tipHeight-height < maxScannedBlocks; height-- {
+		stored = c.readCreditedRecord()
+		for height := tipHeight; len(missingShards) > 0 && height > stored.height && tipHeight-height < maxScannedBlocks; height-- {
 			block, err := c.config.Chain.ReadBlock(height)
 			if err != nil {
 				return // Older blocks are deleted or not backfilled, and other members respond too.
@@ -70,8 +123,25 @@ func (c *Checker) loadCreditedHeaders() {
 			missingShards = slices.DeleteFunc(missingShards, func(shard int) bool { return found[shard] != nil })
 		}
 	}, func(time.Time) {
+		c.creditedLog = creditedLog{height: stored.height}
 		for shard, header := range found {
-			c.credited[shard] = pickHigher(c.credited[shard], header)
+			c.credited[shard] = pickHigher(c.credited[shard], pickHigher(header, stored.headers[shard]))
 		}
 	})
+}
+
+// saveCreditedHeaders starts a write once per creditedSaveInterval. After a failure the next one covers its blocks.
+func (c *Checker) saveCreditedHeaders() {
+	state, height := &c.creditedLog, c.config.Chain.GetCommitted().Header.Height
+	if c.config.CreditedPath == "" || len(c.credited) == 1 || state.isLoading || state.isSaving ||
+		height < state.height+creditedSaveInterval {
+		return
+	}
+	state.isSaving, state.height = true, height
+	encoded := codec.Encode(&creditedRecord{height: height, headers: c.credited})
+	c.config.Executor.Go(func() {
+		if err := c.rewriteLog(c.config.CreditedPath, [][]byte{encoded}); err != nil {
+			c.config.Logger.Warn("cannot store the headers of other shards", "error", err)
+		}
+	}, func(time.Time) { state.isSaving = false })
 }

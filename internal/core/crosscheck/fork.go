@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/health"
@@ -101,13 +100,9 @@ func (c *Checker) handleEvidence(source peer.ID, evidence *Evidence) error {
 // findResolvingOrder returns the newest order of this shard that was written after a block of evidence, or nil.
 func (c *Checker) findResolvingOrder(evidence *Evidence) *orderRecord {
 	first, second := &evidence.First.Certified.Header, &evidence.Second.Certified.Header
-	for _, record := range slices.Backward(c.orders) {
-		if record.Shard == c.shard && record.Epoch <= first.Epoch && min(first.Time, second.Time) < record.IssuedAt &&
-			!c.tickedAt.Before(record.IssuedAt.Time()) {
-			return record
-		}
-	}
-	return nil
+	return c.findNewestOwnOrder(func(record *orderRecord) bool {
+		return record.Epoch <= first.Epoch && min(first.Time, second.Time) < record.IssuedAt && !c.tickedAt.Before(record.IssuedAt.Time())
+	})
 }
 
 // isResolved reports whether the union has decided the fork of evidence by a restart order, and not against this node's tip. A node
@@ -143,10 +138,12 @@ func (c *Checker) haltNode(source peer.ID, evidence *Evidence) {
 
 // publishEvidence sends the evidence to the shard's nodes, and stores it until that succeeds.
 func (c *Checker) publishEvidence() {
-	if c.findResolvingOrder(c.evidence) == nil { // Otherwise it would halt the new nodes, which lack that order.
-		for _, id := range c.listLocalPeers() {
-			c.sendMessage(id, &message{evidence: c.evidence})
-		}
+	report := &message{evidence: c.evidence}
+	if record := c.findResolvingOrder(c.evidence); record != nil { // Only a running node can tell whether it has taken effect.
+		report.order = record.Order
+	}
+	for _, id := range c.listLocalPeers() {
+		c.sendMessage(id, report)
 	}
 	if c.isEvidenceSaved || c.isSaving {
 		return

@@ -17,8 +17,9 @@ type lostNodeChecks struct {
 
 func (c *Checker) awaitsRejoin(record *orderRecord, id peer.ID) bool {
 	epoch := c.getDocument().Epoch
-	return record.Shard == c.shard && record.Epoch < epoch && epoch-record.Epoch <= protocol.UnbondingEpochs &&
-		slices.Contains(record.LostNodes, id) && !slices.Contains(record.rejoinedNodes, id)
+	return record.Shard == c.shard && !record.isRevoked() && record.Epoch < epoch &&
+		epoch-record.Epoch <= protocol.UnbondingEpochs && slices.Contains(record.LostNodes, id) &&
+		!slices.Contains(record.rejoinedNodes, id)
 }
 
 // MayHoldAbandonedEpoch reports whether the consensus messages of id must be dropped, and then asks for its tip. Views start anew

@@ -38,12 +38,16 @@ type message struct {
 	// survey is only in a request, and surveyEntries in its response. header is then the highest that the responder has verified.
 	survey        *surveyRequest
 	surveyEntries *surveyEntries
-	// order is passed on within a shard. Another shard records it, unless isRevocationRequest.
+	// order is passed on within a shard, and with evidence it resolves that fork. Another shard records it, unless isRevocationRequest.
 	order               *ceremony.Order
 	isRevocationRequest bool
 	// recordedOrderHash confirms that the order of the request is durable, and revokedOrderHash that it abandons none of the
 	// sender's blocks.
 	recordedOrderHash, revokedOrderHash *protocol.Hash
+	// knownOrders asks a member for any other order. The response has isOrderResponse, and no order if there is none.
+	knownOrders     *orderHashes
+	isOrderResponse bool
+	hasAllOrders    bool // The responder is not known to have lost any.
 	// outboxRequest and outboxProof pass between shards, and are about the outbox of the responder.
 	outboxRequest *outboxRequest
 	outboxProof   *OutboxProof
@@ -63,6 +67,9 @@ func (m *message) Code(c *codec.Codec) {
 	c.Bool(&m.isRevocationRequest)
 	codec.Optional(c, &m.recordedOrderHash, (*protocol.Hash).Code)
 	codec.Optional(c, &m.revokedOrderHash, (*protocol.Hash).Code)
+	codec.Optional(c, &m.knownOrders, (*orderHashes).code)
+	c.Bool(&m.isOrderResponse)
+	c.Bool(&m.hasAllOrders)
 	codec.Optional(c, &m.outboxRequest, (*outboxRequest).code)
 	codec.Optional(c, &m.outboxProof, (*OutboxProof).code)
 }

@@ -28,6 +28,8 @@ type orderRecord struct {
 	hash    protocol.Hash // Of the content.
 	view    uint64
 	isSaved bool
+	// isDecided means that revokeBypassedOrders has, or is reading, the outcome of an order of this shard.
+	isDecided bool
 	// revocations has an entry for each of listAffectedShards.
 	revocations map[protocol.ShardID]*revocation
 	lostNodeChecks
@@ -52,6 +54,16 @@ func (r *orderRecord) listAffectedShards() []protocol.ShardID {
 func (c *Checker) findOrder(hash protocol.Hash) *orderRecord {
 	if index := slices.IndexFunc(c.orders, func(record *orderRecord) bool { return record.hash == hash }); index >= 0 {
 		return c.orders[index]
+	}
+	return nil
+}
+
+// findNewestOwnOrder returns the newest order of this shard that is not revoked and satisfies predicate, or nil.
+func (c *Checker) findNewestOwnOrder(predicate func(*orderRecord) bool) *orderRecord {
+	for _, record := range slices.Backward(c.orders) {
+		if record.Shard == c.shard && !record.isRevoked() && predicate(record) {
+			return record
+		}
 	}
 	return nil
 }
@@ -104,6 +116,7 @@ func (c *Checker) maintainOrders(now time.Time) {
 	}
 	c.saveOrders()
 	c.requestRevocations()
+	c.revokeBypassedOrders()
 }
 
 // CheckOwnOrder returns why the order of RequireCursors is not durable, or conflicts with an earlier one. It requires that

@@ -20,7 +20,10 @@ func (m *message) claimsSuccessor() bool {
 
 // sumStake returns the stake of the members of shard that satisfy predicate, and that of all its members.
 func (c *Checker) sumStake(shard protocol.ShardID, predicate func(peer.ID) bool) (stake, totalStake uint64) {
-	committee := c.config.Directory.GetCommittee(shard)
+	return sumMemberStake(c.config.Directory.GetCommittee(shard), predicate)
+}
+
+func sumMemberStake(committee *protocol.Committee, predicate func(peer.ID) bool) (stake, totalStake uint64) {
 	for index, id := range committee.Directory.NodeKeys {
 		if predicate(id) {
 			stake += committee.Document.Members[index].Stake

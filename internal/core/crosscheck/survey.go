@@ -9,6 +9,7 @@ import (
 
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/internal/core/retry"
+	"github.com/nalora/nalora/protocol/ceremony"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
@@ -131,6 +132,9 @@ func (c *Checker) serveSurvey(now time.Time, requester peer.ID, request surveyRe
 	entries := slices.DeleteFunc(c.listSurveyEntries(now, followers, request.needsArchives), func(entry surveyEntry) bool {
 		return entry.hopCount >= maxSurveyHops
 	})
+	if len(entries) > maxSurveyEntries {
+		entries = slices.DeleteFunc(entries, func(entry surveyEntry) bool { return entry.isCovered })
+	}
 	return new(entries[:min(len(entries), maxSurveyEntries)])
 }
 
@@ -142,9 +146,44 @@ func (c *Checker) recordSurveyResponse(now time.Time, from peer.ID, response *me
 	c.survey.responses[from] = recorded
 }
 
-// listSurveyEntries returns an entry for each of peers and for each holder that they report, nearest first. Only its own response
-// covers one of peers. A member must also have reached the tip, because it cannot use its mirrored blocks before.
+func (e surveyEntries) countAbsentNodes() (count int) {
+	for _, entry := range e {
+		if !entry.isCovered && !entry.isArchive {
+			count++
+		}
+	}
+	return count
+}
+
+// listSurveyEntries is mergeSurveyResponses with no more absent nodes than an order can name. Beyond that, the peer that reports
+// the most counts as absent instead of them. A member only passes its followers' reports on, so it comes last.
 func (c *Checker) listSurveyEntries(now time.Time, peers []peer.ID, needsArchives bool) surveyEntries {
+	responses := maps.Clone(c.survey.responses)
+	getRank := func(id peer.ID) int {
+		count := responses[id].entries.countAbsentNodes()
+		if count > 0 && !c.isOwnMember(id) {
+			return count + maxSurveyEntries
+		}
+		return count
+	}
+	for {
+		entries := c.mergeSurveyResponses(now, peers, responses, needsArchives)
+		if entries.countAbsentNodes() <= ceremony.MaxLostNodes {
+			return entries
+		}
+		largest := slices.MaxFunc(peers, func(first, second peer.ID) int { return cmp.Compare(getRank(first), getRank(second)) })
+		if getRank(largest) == 0 {
+			return entries
+		}
+		delete(responses, largest)
+	}
+}
+
+// mergeSurveyResponses returns an entry for each of peers and for each holder that they report, nearest first. Only its own response
+// covers one of peers. A member must also have reached the tip, because it cannot use its mirrored blocks before.
+func (c *Checker) mergeSurveyResponses(
+	now time.Time, peers []peer.ID, responses map[peer.ID]surveyResponse, needsArchives bool,
+) surveyEntries {
 	height, entries := c.config.Chain.GetCommitted().Header.Height, map[holder]surveyEntry{}
 	addEntry := func(added surveyEntry) {
 		known, isKnown := entries[added.holder]
@@ -160,7 +199,7 @@ func (c *Checker) listSurveyEntries(now time.Time, peers []peer.ID, needsArchive
 		addEntry(surveyEntry{holder: holder{id: id}, isCovered: shownHeight <= height})
 	}
 	for _, id := range peers {
-		response := c.survey.responses[id]
+		response := responses[id]
 		if now.Sub(response.receivedAt) > surveyLifetime || response.epoch != c.getDocument().Epoch {
 			addEntry(surveyEntry{holder: holder{id: id}})
 			continue

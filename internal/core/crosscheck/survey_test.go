@@ -11,6 +11,7 @@ import (
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/ceremony"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
@@ -81,5 +82,22 @@ func TestSurveyListsAnArchiveThatIsAheadOrUnreachable(t *testing.T) {
 		f.Executor.RunAll(f.Now)
 		_, archiveNodes := f.checker.ListAbsentHolders(f.Now)
 		assert.Len(t, archiveNodes, expectedCount)
+	}
+}
+
+func TestOrderCanNameEveryAbsentNodeOfASurvey(t *testing.T) {
+	for _, reportedCount := range []int{ceremony.MaxLostNodes, ceremony.MaxLostNodes + 1, maxSurveyEntries} {
+		entries := make(surveyEntries, reportedCount)
+		for index := range entries {
+			entries[index].id = peer.ID{2, byte(index), byte(index >> 8)}
+		}
+		f := newFixture(t, 1)
+		absentNodes, err := f.surveyWith(gatewayID, &message{header: f.Tip(), surveyEntries: &entries})
+		require.NoError(t, err)
+		if reportedCount == ceremony.MaxLostNodes {
+			assert.Len(t, absentNodes, reportedCount)
+		} else {
+			assert.Equal(t, []peer.ID{gatewayID}, absentNodes)
+		}
 	}
 }

@@ -58,6 +58,7 @@ type Directory struct {
 	candidates    []peer.ID
 	formerMembers []peer.ID
 	relayPeers    []peer.ID
+	isAbandoned   func(closing *protocol.CertifiedHeader) bool // Nil until RefuseAbandoned.
 
 	isStarted          bool
 	hasReplacedRecord  bool
@@ -130,6 +131,12 @@ func (d *Directory) Observe(change *protocol.EpochChange) {
 	if d.shards[shard].adoptChange(change) {
 		d.handleCommitteeChange(shard, d.isContactFor(shard))
 	}
+}
+
+// RefuseAbandoned makes the directory ignore a peer's epoch change for whose closing header isAbandoned holds, unless another
+// change follows for which it does not.
+func (d *Directory) RefuseAbandoned(isAbandoned func(closing *protocol.CertifiedHeader) bool) {
+	d.isAbandoned = isAbandoned
 }
 
 // ObserveDocuments takes verified stake documents, of which any may be nil, as starting points, so that only

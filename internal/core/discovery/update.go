@@ -61,6 +61,9 @@ func (d *Directory) verifyChanges(next *update, offered *Section) error {
 		next.changes = append(next.changes, change)
 		document = &change.Next.Document
 	}
+	for len(next.changes) > 0 && d.isAbandoned != nil && d.isAbandoned(&next.changes[len(next.changes)-1].Closing) {
+		next.changes = next.changes[:len(next.changes)-1]
+	}
 	return nil
 }
 

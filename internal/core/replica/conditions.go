@@ -40,10 +40,14 @@ func (r *Replica) ListConditions(now time.Time) (conditions []health.Condition) 
 	if engine.IsDuplicate {
 		conditions = append(conditions, health.CodeDuplicateProcess.NewCondition("this one does not vote"))
 	}
-	if engine.LacksCertifiedBlock || r.lacksSignedBlocks(now, &engine) {
+	switch {
+	case engine.LacksCertifiedBlock || r.lacksSignedBlocks(now, &engine):
 		conditions = append(conditions, health.CodeBlocksMissing.NewCondition("this node has epoch %d up to height %d",
 			engine.Epoch, r.chain.GetCommitted().Header.Height))
-	} else if engine.LacksCompleteLogs {
+	case engine.LacksCompleteLogs && engine.IsCopyUnconfirmed:
+		conditions = append(conditions, health.CodeVoteLogsLost.NewCondition("this vote log is a copy, and counts once every gateway and "+
+			"every other shard has responded; if it was moved and is current, delete %s and restart", r.getOriginPath()))
+	case engine.LacksCompleteLogs:
 		conditions = append(conditions, health.CodeVoteLogsLost.GetDefinition())
 	}
 	if engine.Phase != consensus.PhaseRecovered {

@@ -105,8 +105,11 @@ func (a *application) CheckRestart(now time.Time) error {
 	return cmp.Or(a.checkAbandonedBranch(), firstErr)
 }
 
-// checkSliceSources refuses a proposal with a slice that a restart order of its shard may abandon.
+// checkSliceSources refuses a proposal with a slice that a restart order may abandon.
 func (a *application) checkSliceSources(proposed []protocol.Slice) error {
+	if len(proposed) > 0 && !a.checker.HasOrdersOfQuorum() {
+		return consensus.ErrNotReady
+	}
 	for index := range proposed {
 		if source := &proposed[index].Source; a.checker.IsAbandoned(source) {
 			return fmt.Errorf("the slice of shard %d at height %d precedes a restart order", source.Header.Shard, source.Header.Height)

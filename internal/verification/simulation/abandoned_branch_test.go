@@ -22,7 +22,7 @@ func (s *shard) abandonSecondBranch(t *testing.T) protocol.Tree {
 
 // startCeremony restarts the validators with an approved order.
 func (s *shard) startCeremony(stalledShards ...protocol.ShardID) {
-	order := s.proposeRestart()
+	order := s.validators[0].proposeRestart()
 	order.StalledShards = stalledShards
 	for _, stalled := range stalledShards {
 		order.LostNodes = append(order.LostNodes, s.shards[stalled].validators[0].proposeRestart().LostNodes...)

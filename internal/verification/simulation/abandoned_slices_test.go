@@ -1,14 +1,18 @@
 package simulation
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/internal/core/crosscheck"
+	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/ceremony"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 func (h *host) getChannel(peerShard protocol.ShardID) protocol.Channel {
@@ -137,4 +141,35 @@ func TestCeremonyWaitsForTheAbsentNodesOfAStalledShard(t *testing.T) {
 	s.RunFor(5 * time.Second)
 	require.Nil(t, s.violation)
 	assert.Greater(t, len(s.history), height)
+}
+
+// The exchange of tips passes on one order per 750 ms.
+func TestValidatorThatHasLostItsSignerDirectoryHasEveryOrderOnceItVotes(t *testing.T) {
+	t.Parallel()
+	const orderCount = 8
+	s, ordersPath := startQuietWorld(t, 13, 24*time.Hour), signerDirectory+"/"+crosscheck.OrdersFileName
+	other := s.shards[1]
+	var records [][]byte
+	for range orderCount {
+		s.RunFor(time.Millisecond)
+		order := s.proposeRestart()
+		order.Approve(s.unionKey)
+		records = append(records, codec.Encode(order))
+	}
+	s.injectIsolation(disasterPeriod)
+	for _, h := range other.validators {
+		h.restartProcess(time.Millisecond)
+		log, _, err := store.OpenLog(h.disk.memory, ordersPath)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(log.Rewrite(records), log.Close()))
+	}
+	s.RunFor(certificationLimit)
+	wiped := other.validators[0]
+	wiped.restartProcess(time.Millisecond)
+	wiped.loseDisk(diskEmpty)
+	require.True(t, s.RunUntil(certificationLimit, func() bool { return wiped.process != nil && wiped.process.newestVotes != sentVotes{} }))
+	s.RunFor(800 * time.Millisecond)
+	_, stored, err := store.OpenLog(cloneDisk(wiped.disk.memory, false), ordersPath)
+	require.NoError(t, err)
+	assert.Equal(t, records, stored)
 }

@@ -28,6 +28,8 @@ var errProcessDead = errors.New("the process has been killed")
 type disk struct {
 	memory *vfs.MemFS
 	backup *vfs.MemFS
+	// copiedAt is the time at which the files were last copied one by one, or 0. A snapshot keeps their creation time.
+	copiedAt time.Duration
 
 	maxLatency           time.Duration
 	isFull               bool
@@ -157,12 +159,13 @@ const (
 	diskEmptyLog  diskLoss = "empty_log"  // Only the vote log and the mirror are lost.
 	diskRestored  diskLoss = "restored"   // An old copy, declared to the validator.
 	diskOld       diskLoss = "old"        // An old copy, undeclared.
+	diskCopied    diskLoss = "copied"     // The same, copied back file by file.
 	diskDamaged   diskLoss = "damaged"    // One synced byte is flipped.
 )
 
 func (h *host) loseDisk(loss diskLoss) {
 	s, d := h.shard, &h.disk
-	if (loss == diskOld || loss == diskRestored) && d.backup == nil {
+	if (loss == diskOld || loss == diskRestored || loss == diskCopied) && d.backup == nil {
 		loss = diskEmpty
 	}
 	s.logEvent("%s disk: %s", h, loss)
@@ -179,6 +182,8 @@ func (h *host) loseDisk(loss diskLoss) {
 		requireSuccess(store.SyncDirectory(d.memory, signerDirectory))
 	case diskOld, diskRestored:
 		d.memory, d.needsRestoredFlag = cloneDisk(d.backup, false), loss == diskRestored
+	case diskCopied:
+		d.memory, d.needsRestoredFlag, d.copiedAt = cloneDisk(d.backup, false), false, s.Now()
 	case diskDamaged:
 		h.flipStoredBit(dataDirectory, voteLogDirectory, mirrorDirectory)
 	}

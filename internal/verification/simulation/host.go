@@ -217,7 +217,8 @@ func (p *process) openReplica() (*replica.Replica, error) {
 			Publish:   func(routes peer.Routes) { p.routes = routes },
 		},
 		Signer: signer, SignerDirectory: signerDirectory, IsRestored: h.disk.needsRestoredFlag,
-		Network: p, Compute: p, Random: random, Logger: logger,
+		ReadCreationTime: func(string) time.Time { return startTime.Add(h.disk.copiedAt) },
+		Network:          p, Compute: p, Random: random, Logger: logger,
 		MaxCatchUpBytes: s.plan.maxCatchUpBytes, Instances: p, RestartOrder: h.restartOrder, AbandonedBranch: h.abandonedBranch,
 	})
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -67,21 +68,45 @@ func TestNodeThatReturnsJustAfterTheCeremonysQuorumHaltsAlone(t *testing.T) {
 	t.Parallel()
 	s := startQuietWorld(t, 15, 24*time.Hour)
 	order, reconnectNode := s.abandonBlocksOf(s.gateways[0], 2*time.Second)
+	s.reconnectBeforeFirstBlock(t, order, reconnectNode)
+	s.requireProgress(t, s.validators...)
+	assert.Equal(t, []health.Code{health.CodeFork}, s.gateways[0].listConditionCodes())
+}
+
+// reconnectBeforeFirstBlock calls reconnectNode once order is certified, and returns just before the first new block.
+func (s *shard) reconnectBeforeFirstBlock(t *testing.T, order *ceremony.Order, reconnectNode func()) {
+	t.Helper()
 	first, restartView := s.validators[0], consensus.GetRestartView(order.IssuedAt)
 	for step := 0; first.process.replica.GetStatus(first.getTime()).View <= restartView; step++ {
 		require.Less(t, step, 5000)
 		s.RunFor(time.Millisecond)
 	}
 	reconnectNode()
-	s.network.addRule(4*time.Second, func(from, to *host) time.Duration { // The first new block is late.
+	s.network.addRule(4*time.Second, func(from, to *host) time.Duration {
 		if from.shard == s && !from.isGateway() && !to.isGateway() {
 			return dropMessage
 		}
 		return 0
 	})
 	s.RunFor(4 * time.Second)
-	s.requireProgress(t, s.validators...)
-	assert.Equal(t, []health.Code{health.CodeFork}, s.gateways[0].listConditionCodes())
+}
+
+func TestReturningNodeSpreadsNoAbandonedEpochChange(t *testing.T) {
+	t.Parallel()
+	s := startQuietWorld(t, 16, 12*time.Second)
+	s.RunFor(6 * time.Second)
+	lost := s.gateways[0]
+	order, reconnectNode := s.abandonBlocksOf(lost, 5*time.Second)
+	require.NotNil(t, lost.process.replica.Directory().GetEpochChange(s.id, order.Epoch))
+	s.reconnectBeforeFirstBlock(t, order, reconnectNode)
+	witnesses := slices.Concat(s.validators, s.shards[1].validators)
+	for _, h := range witnesses {
+		require.Nil(t, h.process.replica.Directory().GetEpochChange(s.id, order.Epoch), h)
+	}
+	s.RunFor(3 * time.Second)
+	for _, h := range witnesses {
+		assert.Greater(t, h.process.replica.Directory().GetEpochChange(s.id, order.Epoch).Closing.Header.Time, order.IssuedAt, h)
+	}
 }
 
 func TestSecondOrderWithinAMinuteResolvesAFork(t *testing.T) {

@@ -1,0 +1,65 @@
+package crosscheck
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/ceremony"
+)
+
+// buildOrderAt returns an approved order for the block at height, which was written just before the next block.
+func (f *fixture) buildOrderAt(height uint64) *ceremony.Order {
+	block := f.Reference.CertifyHeight(height)
+	order := &ceremony.Order{Content: ceremony.Content{
+		Network: block.Header.Network, IssuedAt: f.Reference.CertifyHeight(height + 1).Header.Time,
+		BlockView: block.Certificate.Vote.View, BlockHash: block.Certificate.Vote.HeaderHash,
+	}}
+	for _, key := range f.GetCommitted().Registry.Union.Keys {
+		order.Approve(f.Reference.Network.FindKey(key))
+	}
+	return order
+}
+
+func (f *fixture) buildEvidenceAt(height uint64) *Evidence {
+	return &Evidence{
+		protocol.HeaderProof{Certified: *f.Reference.CertifyHeight(height)},
+		protocol.HeaderProof{Certified: *f.branch.CertifyHeight(height)},
+	}
+}
+
+func TestOrderHidesAnEarlierForkOnlyUntilTheShardHasBypassedIt(t *testing.T) {
+	f := newFixture(t, 1)
+	f.Now = f.Reference.CertifyTip().Header.Time.Time()
+	report := &message{evidence: f.buildEvidenceAt(2), order: f.buildOrderAt(3)}
+	for _, height := range []uint64{3, 3, 4} {
+		f.AdvanceTo(height)
+		f.checker.Tick(f.Now)
+		f.RunJobs()
+		require.NoError(t, f.receiveMessage(gatewayID, report))
+		require.Equal(t, height == 4, f.checker.IsHalted())
+	}
+}
+
+func TestHaltedNodeSendsItsEvidenceWithTheOrder(t *testing.T) {
+	halted, receiver := newFixture(t, 1), newFixture(t, 1)
+	halted.Now = halted.Reference.CertifyTip().Header.Time.Time()
+	require.NoError(t, halted.receiveMessage(gatewayID, &message{evidence: halted.buildEvidenceAt(2)}))
+	require.NoError(t, halted.receiveMessage(gatewayID, &message{order: halted.buildOrderAt(3)}))
+	halted.checker.Tick(halted.Now)
+	report := halted.sentMessages[gatewayID]
+	require.NotNil(t, report.evidence)
+	report.order.Approvals = nil // As after a change of the union's keys.
+	require.NoError(t, receiver.receiveMessage(gatewayID, report))
+	assert.False(t, receiver.checker.IsHalted())
+}
+
+func TestSnapshotOfAnotherBranchRevealsTheFork(t *testing.T) {
+	f, holder := newFixture(t, 1), newFixture(t, 1)
+	f.checker.previousTip = f.branch.CertifyHeight(2)
+	f.checker.handleCommit(f.Now, nil, f.Tip())
+	require.NoError(t, holder.receiveMessage(gatewayID, f.sentMessages[gatewayID]))
+	assert.True(t, holder.checker.IsHalted())
+}

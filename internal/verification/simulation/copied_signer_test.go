@@ -1,0 +1,51 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestCommitteeThatWasCopiedBackWaitsForSlowWitnesses(t *testing.T) {
+	t.Parallel()
+	const witnessOutage = 6 * time.Second
+	s := startQuietWorld(t, 3, 24*time.Hour)
+	s.backUpDisks()
+	s.RunFor(1500 * time.Millisecond)
+	for _, h := range s.validators {
+		h.restartProcess(time.Second)
+		h.loseDisk(diskCopied)
+	}
+	s.cutOffHost(s.gateways[0], witnessOutage)
+	s.injectIsolation(witnessOutage)
+	s.requireNoVotes(t, witnessOutage-time.Second)
+	assert.Contains(t, s.validators[0].describeConditions(), "this vote log is a copy")
+	s.requireNoVotes(t, witnessOutage)
+	assert.Equal(t, s.gateways[0].getHeight(), s.validators[0].getHeight())
+}
+
+func TestMovedValidatorsRestartAsUsual(t *testing.T) {
+	t.Parallel()
+	s := startQuietWorld(t, 3, 24*time.Hour)
+	requireRestart := func(moved ...*host) {
+		t.Helper()
+		for _, h := range moved {
+			h.disk.copiedAt = s.Now()
+		}
+		for _, h := range s.validators[:3] {
+			h.restartProcess(time.Millisecond)
+		}
+		height := len(s.history)
+		require.True(t, s.RunUntil(certificationLimit, func() bool { return len(s.history) > height }))
+		s.RunFor(certificationLimit)
+		require.Nil(t, s.violation)
+	}
+	s.validators[3].killProcess()
+	requireRestart(s.validators...)
+	s.cutOffHost(s.gateways[0], disasterPeriod)
+	s.injectIsolation(disasterPeriod)
+	requireRestart()
+	requireRestart(s.validators[0])
+}
