@@ -80,11 +80,3 @@ func TestKnownIssueBadRequestsLackRefusals(t *testing.T) {
 		assert.Contains(knownissue.ExpectFailure(t), string(body), "REFUSAL_CODE_"+test.expectedCode)
 	}
 }
-
-func TestKnownIssueProfilerLacksAuthentication(t *testing.T) {
-	c, _ := startGatewayWithPayer(t, func(*cluster) {})
-	response, err := http.Get(c.gateways[0].AdminURL() + "/debug/pprof/heap")
-	require.NoError(t, err)
-	defer response.Body.Close()
-	assert.NotEqual(knownissue.ExpectFailure(t), http.StatusOK, response.StatusCode)
-}

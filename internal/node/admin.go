@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"net/netip"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -41,9 +42,9 @@ func (n *Node) startAdminServer(ctx context.Context) error {
 	n.Admin.HandleFunc("GET /status", n.serveFromLoop(func(now time.Time) ([]byte, error) {
 		return json.Marshal(n.role.BuildStatus(now, n.monitor.GetSummary(now)))
 	}))
-	n.Admin.HandleFunc("GET /debug/pprof/", pprof.Index)
-	n.Admin.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	n.Admin.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	n.Admin.HandleFunc("GET /debug/pprof/", restrictToLoopback(pprof.Index))
+	n.Admin.HandleFunc("GET /debug/pprof/profile", restrictToLoopback(pprof.Profile))
+	n.Admin.HandleFunc("GET /debug/pprof/trace", restrictToLoopback(pprof.Trace))
 	server := httpserver.New(n.Admin)
 	server.ErrorLog = slog.NewLogLogger(n.Logger.Handler(), slog.LevelWarn)
 	go func() {
@@ -53,6 +54,17 @@ func (n *Node) startAdminServer(ctx context.Context) error {
 	}()
 	n.closers = append(n.closers, server.Close)
 	return nil
+}
+
+// restrictToLoopback keeps handler from the hosts for whose monitoring admin_listen was opened.
+func restrictToLoopback(handler http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if remote, err := netip.ParseAddrPort(request.RemoteAddr); err != nil || !remote.Addr().Unmap().IsLoopback() {
+			http.Error(writer, "profiles are served only to a loopback address", http.StatusForbidden)
+			return
+		}
+		handler(writer, request)
+	}
 }
 
 // serveHealth fails only if the loop is stuck. A node that is still replaying its blocks is healthy.

@@ -13,3 +13,5 @@ A state with few accounts gets an indexed checkpoint once its weight exceeds the
 its first checkpoint.
 
 **Test.** `TestAccountsWithNonceGapsAreEvictedByTheirSize` replaces the expected failure, which measured the size of an account and not the bound.
+
+The reproducer passes with this fix. Its report has 3 of 3 failures at 48128eb.

@@ -12,6 +12,10 @@ A client that is on time waits less, and that is safe within the fault model: it
 
 **Test.** `TestSlowWitnessRefutesAForkOfAnUnbondedCommittee`. `TestKnownIssueForkOutrunsSlowWitness` now has a round trip of 6 s.
 
-**Lists: open.** An expiry would stop every wallet when the union misses a renewal, and does not help against leaked keys, which can sign any date. A client could compare a list's union
-with the shard's registry, but the gateways of a false list would withhold that proof or, with leaked validator keys, forge it. What remains to try is at the gateways: an honest one could
-refuse a new list from keys that its registry has retired. `TestKnownIssueRetiredUnionSignsGatewayList` shows the fault.
+**Lists, in part.** Anyone could post a list by retired union keys to the honest gateways, which then moved every wallet. A gateway now refuses a list that does not descend from the union in
+its shard's registry, unless the list only hands over to that union (`TestRetiredUnionKeysCanOnlyHandOver`). The cost is that a union which changes its keys and its gateways after the
+resolution needs two lists, and that a gateway which missed the handover takes only the list after it.
+
+**Lists: open.** A dishonest gateway can still give such a list to a wallet that has not seen the handover: `TestKnownIssueRetiredUnionSignsGatewayList`. An expiry would stop every wallet when the
+union misses a renewal, and leaked keys can sign any date. A client could compare a list's union with the shard's registry, but the gateways of a false list would withhold that proof or,
+with leaked validator keys, forge it.

@@ -41,6 +41,8 @@ type Config struct {
 	Network   *client.Network
 	Directory string
 	Logger    *slog.Logger
+	// GetUnion, if not nil, returns the union in the shard's registry.
+	GetUnion func() *protocol.Union
 	// OnChange gets each list that the holder adopts, in order.
 	OnChange func(*protocol.GatewayList)
 }
@@ -104,7 +106,7 @@ func (h *Holder) acceptList(list *protocol.GatewayList) error {
 	defer h.mutex.Unlock()
 	held := h.current.Load().list
 	if held == nil || protocol.HashValue(&held.Current.Decision) != protocol.HashValue(&list.Current.Decision) {
-		if err := h.verifySuccessor(list); err != nil {
+		if err := cmp.Or(h.verifySuccessor(list), h.checkAuthority(list)); err != nil {
 			return err
 		}
 		h.adoptList(list)
@@ -120,13 +122,17 @@ func (h *Holder) acceptList(list *protocol.GatewayList) error {
 	return nil
 }
 
-// CheckRedundancy applies the function of that name to the gateways that clients use: those of the list, or else of the network file.
-func (h *Holder) CheckRedundancy() error {
-	network, gateways := h.config.Network, protocol.Gateways(h.config.Network.Gateways)
+// listGateways returns the gateways that clients use: those of the list, or else of the network file.
+func (h *Holder) listGateways() protocol.Gateways {
 	if list := h.current.Load().list; list != nil {
-		gateways = list.Gateways
+		return list.Gateways
 	}
-	return CheckRedundancy(gateways, max(0, cmp.Or(network.Witnesses, lightclient.DefaultWitnesses)))
+	return h.config.Network.Gateways
+}
+
+// CheckRedundancy applies the function of that name to listGateways.
+func (h *Holder) CheckRedundancy() error {
+	return CheckRedundancy(h.listGateways(), max(0, cmp.Or(h.config.Network.Witnesses, lightclient.DefaultWitnesses)))
 }
 
 // RegisterHandlers adds the GET and the POST of protocol.GatewayListPath to mux.
