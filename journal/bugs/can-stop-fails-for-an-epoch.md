@@ -7,3 +7,4 @@
 **Fix.** A state that shows the exit suffices while the directory's newest epoch lasts.
 
 **Test.** `TestValidatorStaysRetiredWhileItsTipAgesInTheCurrentEpoch`.
+The finder's script fails at e29bc12 and passes now.

@@ -14,3 +14,4 @@ Keeping old closing hashes at every gateway was rejected: a new gateway, and eve
 **Cost.** With a witness down, a wake-up that crosses a page takes 3 s more, and saves no checkpoint before its end.
 
 **Tests.** `TestWalletWakesPastOldPagesWhileAGatewayIsSilent` replaces the expected failure. `TestForkInAnyPageIsRefutedAfterEarlierPagesWereSkipped` has a fork in the first and in the last page.
+The reproducer fails at 48128eb and passes now.

@@ -14,3 +14,4 @@ network, so it still shows the fault unchanged. Its adapted copy gives the gatew
 
 **Tests.** `TestGatewaysMustOutlastTheFailureOfOne`, `TestRetiredGatewaysGetTheListThatRetiresThem` for the command, and `TestSilentAndFalseWitnessesAreReplaced` for the client.
 The expected failure is gone, because `TestTooFewWitnessesLeaveAnEpochUnconfirmed` requires its opposite.
+The adapted reproducer fails at 48128eb and passes now.

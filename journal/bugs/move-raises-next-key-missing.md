@@ -9,3 +9,4 @@
 **Fix.** Only the node of the next epoch needs that key.
 
 **Test.** `TestMovingValidatorLacksNoKeyOnItsOldNode`.
+The finder's script fails at e29bc12 and passes now.

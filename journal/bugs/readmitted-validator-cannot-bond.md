@@ -7,3 +7,4 @@
 **Fix.** In a block of version 4 it is rejected with `not_registered`, and the command names `join`.
 
 **Test.** `TestFormerMemberJoinsAgainWithItsNodeKey`.
+The finder's script fails at e29bc12 and passes now.

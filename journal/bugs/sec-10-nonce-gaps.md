@@ -14,4 +14,4 @@ its first checkpoint.
 
 **Test.** `TestAccountsWithNonceGapsAreEvictedByTheirSize` replaces the expected failure, which measured the size of an account and not the bound.
 
-The reproducer passes with this fix. Its report has 3 of 3 failures at 48128eb.
+The reproducer fails at 48128eb and passes now.

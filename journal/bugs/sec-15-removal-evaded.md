@@ -15,3 +15,4 @@ instead, `BO3`, and members reject a proposal with an older one. Stored blocks k
 **Cost.** A change of format. A validator that needs a 65th node key must leave and be admitted anew.
 
 **Tests.** `TestAdmissionOfAFormerNodeKeyIsRejected`, `TestRemovalAppliesToAFormerNodeKeyThatVersion3Admitted` and `TestNodeKeyChangesEndBeforeAFormerKeyIsForgotten` replace two expected failures.
+The reproducer fails at 48128eb and passes now.

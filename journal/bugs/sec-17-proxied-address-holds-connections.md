@@ -10,3 +10,4 @@
 **Cost.** On a full gateway, a further request of the largest client replaces that client's newest connection. Without a proxy it would be rejected.
 
 **Test.** `TestAddressesBehindAProxyShareItsConnections` replaces the expected failure.
+The reproducer fails at 48128eb and passes now.

@@ -12,3 +12,4 @@ because anyone could then fill blocks with invalid ones.
 **Cost.** The submitting wallet needs one new fee.
 
 **Test.** `TestFeeThatItsSubmitterCannotPayIsRejected`.
+The finder's script fails at e29bc12 and passes now.
