@@ -1,5 +1,5 @@
 "use strict";
-var define_ASSET_PATHS_default = ["dist/nalora-eaff6ea78ab34aa5.wasm.xz", "dist/page-DG7TTUVW.js", "dist/page-QAIG3KJT.css"];
+var define_ASSET_PATHS_default = ["dist/nalora-ee82d7f9eb98be52.wasm.xz", "dist/page-RC2RXEK4.js", "dist/page-QAIG3KJT.css"];
 const documentTimeoutMs = 4e3;
 const cachePrefix = "nalora-wallet ";
 const cacheName = cachePrefix + define_ASSET_PATHS_default.join(" ");
