@@ -35,8 +35,10 @@ func OpenArchive(ctx context.Context, settings *config.Node, network *protocol.G
 	if len(settings.Archive.Copies) == 0 {
 		return nil, nil
 	}
-	archiveConfig := coldstore.Config{Network: network.ComputeNetworkID(), Shard: settings.Shard}
-	archiveConfig.LocalStore = objectstore.Directory(settings.DataDirectory)
+	archiveConfig := coldstore.Config{
+		Network: network.ComputeNetworkID(), Shard: settings.Shard, GenesisTime: network.Time, MemoryBytes: readMemoryLimit(),
+		LocalStore: objectstore.Directory(settings.DataDirectory),
+	}
 	if path := settings.Archive.Identity; path != "" {
 		if archiveConfig.Identity, err = loadArchiveIdentity(path); err != nil {
 			return nil, fmt.Errorf(`key "archive.identity": %w`, err)

@@ -13,6 +13,9 @@ Punching holes does not work on every file system. The local clock alone would l
 
 **Cost.** Each pass of relocation rewrites the blocks that stay, so a long replay near the budget is slow. A gateway can exceed its budget by one segment of receipts, and by the copies from one large file.
 
-**Left.** A gateway with a retention needs the reports of a quorum of the last committee that it knows. If a third of its stake has left, its operator must raise the budget. Logs of blocks are not relocated; their files have at most 16 MiB.
+**Second fix.** If a third of the last known committee has left, no quorum reports its clocks. The time of the newest epoch change, which the directory still verifies, then takes their place.
+`TestExpiryFollowsTheEpochChangesOnceTheCommitteeHasLeft` tests that choice. It was not run on real processes.
+
+**Left.** Logs of blocks are not relocated; their files have at most 16 MiB.
 
 **Tests.** `TestRecomputedBlocksAreDeletedBehindNewerOnes` and `TestFilesOfALargerBudgetAreDeletedWithoutNewBlocks`, which lose power after each step, and `TestBlocksExpireWithoutANewBlock`.

@@ -10,6 +10,8 @@
 
 **Not chosen.** A last refresh would cost each command two more requests.
 
-**Left.** A key that the index lacks still needs the archive: that of another host, of a killed process, or a generated one, for which no index is opened. Paying without it could pay twice.
+**Second fix.** The key of another host or of a killed process still needed the archive after a minute. A gateway now keeps its newest keys, up to 1/32 of its budget, although they are archived.
 
-**Test.** `TestHostNeedsNoGatewayForTheKeyOfItsOwnLastPayment`.
+**Left.** An older key that a host lacks still needs the archive. No complete fix exists: paying without the key could pay twice, and the keys of all time exceed any budget.
+
+**Tests.** `TestHostNeedsNoGatewayForTheKeyOfItsOwnLastPayment` and `TestNewestKeysStayBesideAColdStoreWhileThereIsRoom`.

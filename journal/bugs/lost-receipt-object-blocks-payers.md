@@ -10,6 +10,7 @@
 
 **Cost.** In an outage, a search fails after five segments instead of one. A timeout still ends it at once.
 
-**Left.** No gateway recomputes an object that is damaged in every copy, so its own receipts stay unavailable. That needs a replay of heights that the gateway has released, and was not attempted.
+**Second fix.** A gateway now recomputes receipts that no copy has: its archiver executes the archived blocks from the genesis, one segment between two other steps, and writes the object. The chain's own replays
+were not used, because each release discards those below it. A gateway whose memory limit cannot hold a second state reports that instead. A node also remembers up to 64 failed scrubs instead of one.
 
-**Test.** `TestSegmentThatEveryCopyHasLostCostsOnlyItsOwnEntries`.
+**Tests.** `TestSegmentThatEveryCopyHasLostCostsOnlyItsOwnEntries` and `TestReceiptsThatEveryCopyHasLostAreRecomputed`.

@@ -10,7 +10,8 @@ and the number of frames sized three arrays of up to 700 MiB in all.
 **Fix.** A frame must declare its size, which is checked against the limit of its kind and charged to a budget before the decoder gets a buffer of that size. Frames per object, transfers per segment and integers per pack
 have the limits of a valid segment. An object above 48 MiB is verified frame by frame before it is downloaded or decoded as a whole. The names that one copy lists are bounded by the chain's height.
 
-**Still open.** That bound grows by 16 to 32 bytes of memory for each block, so on a chain of tens of millions of blocks a store that invents names can still use gigabytes.
+**Second fix.** That bound allowed one name for every two blocks, or gigabytes on a chain of tens of millions. A node now keeps only as many names as the chain's age and its memory limit explain, or twice as many as
+another copy lists. Beyond that it only counts them. So after years of a heavy load, a node with little memory needs two copies to list the archive. `TestLongChainDoesNotLetOneCopyListMoreNamesThanTheOthers` tests the limit.
 
 **Rejected.** Limits derived from the verified headers. They give the number of receipts, but not the size of the certificates in a body, whose maximum is far above any memory limit.
 

@@ -19,10 +19,13 @@ const checkpointReadBytes = 8 << 20
 func (c *Chain) LoadOldestState() (*ledger.State, error) {
 	stored := c.manifest.Load()
 	if (c.config.Archive != nil && c.ReadArchiveStart(ArchivedBlocks) <= 1) || (stored.firstHeight == 1 && len(stored.gaps) == 0) {
-		return c.loadCheckpoint(checkpoint{})
+		return c.LoadGenesisState()
 	}
 	return c.loadCheckpoint(stored.restart.checkpoint)
 }
+
+// LoadGenesisState returns a new copy of the state at height 0. It is safe off the loop.
+func (c *Chain) LoadGenesisState() (*ledger.State, error) { return c.loadCheckpoint(checkpoint{}) }
 
 // loadCheckpoint returns the state of stored, verified against its header.
 func (c *Chain) loadCheckpoint(stored checkpoint) (*ledger.State, error) {

@@ -33,6 +33,11 @@ func (c *Chain) getResidentLimit() int {
 	return c.applyMemoryLimit(c.config.Limits.ResidentAccounts, bytesPerResidentAccount)
 }
 
+// HasMemoryForSecondState reports whether Config.GetMemoryLimit has room for every account twice. It is safe off the loop.
+func (c *Chain) HasMemoryForSecondState() bool {
+	return c.GetCommitted().CountAccounts() <= uint64(c.applyMemoryLimit(math.MaxInt32, 2*bytesPerResidentAccount))
+}
+
 func (c *Chain) getServedLimit() int {
 	return c.applyMemoryLimit(c.config.Limits.PinnedRecords, bytesPerResidentAccount)
 }

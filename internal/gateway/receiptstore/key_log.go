@@ -81,12 +81,16 @@ type keyLog struct {
 // keyLogMark states that the keys below keyEnd belong to receipts below receiptEnd.
 type keyLogMark struct{ keyEnd, receiptEnd store.Position }
 
-// removeExpired deletes keys whose receipts were below receiptFloor. All flushed keys belong to receipts below receiptEnd.
-func (k *keyLog) removeExpired(receiptFloor, receiptEnd store.Position) error {
+// removeExpired deletes keys whose receipts were below receiptFloor, except the newest keptBytes of the log. All flushed keys belong to
+// receipts below receiptEnd.
+func (k *keyLog) removeExpired(receiptFloor, receiptEnd store.Position, keptBytes uint64) error {
 	k.indexMutex.Lock()
 	defer k.indexMutex.Unlock()
 	var floor store.Position
-	for k.marks = append(k.marks, keyLogMark{k.summary.end, receiptEnd}); len(k.marks) > 0 && k.marks[0].receiptEnd <= receiptFloor; {
+	if len(k.marks) == 0 || k.marks[len(k.marks)-1].keyEnd < k.summary.end {
+		k.marks = append(k.marks, keyLogMark{k.summary.end, receiptEnd})
+	}
+	for len(k.marks) > 0 && k.marks[0].receiptEnd <= receiptFloor && k.marks[0].keyEnd+keptBytes <= k.summary.end {
 		floor, k.marks = k.marks[0].keyEnd, k.marks[1:]
 	}
 	if floor <= k.index.GetMinValue() {

@@ -86,7 +86,11 @@ func (s *Store) flushAndDelete(firstHeight, copiedHeight uint64, floor store.Pos
 	if err := s.log.RemoveBefore(floor); err != nil || !isArchived {
 		return err
 	}
-	return s.keys.removeExpired(floor, s.log.GetEnd())
+	keptBytes := s.config.KeptKeyBytes
+	if s.needsSpace() {
+		keptBytes = 0
+	}
+	return s.keys.removeExpired(floor, s.log.GetEnd(), keptBytes)
 }
 
 // freezeIndex gives up the heights below firstHeight, and returns the recovery point of an index that is complete

@@ -2,12 +2,14 @@ package receiptstore
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/storage/coldstore"
+	"github.com/nalora/nalora/internal/storage/store/storetest"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -41,4 +43,25 @@ func TestKeysAndAnchorsOfARetentionStayUntilTheColdStoreHasTheirReceipts(t *test
 	}
 	_, err = target.NewReader(8).ListKeys(protocol.Address{}, 0, 1)
 	require.ErrorIs(t, err, ErrIncomplete)
+}
+
+func TestNewestKeysStayBesideAColdStoreWhileThereIsRoom(t *testing.T) {
+	const keptBytes = 4096
+	blocks, disk, firstHeight := generateKeyedBlocks(slices.Repeat([]int{40}, 40)...), storetest.NewDisk(), uint64(1)
+	getFirstHeight := func() uint64 { return firstHeight }
+	target, err := Open(Config{
+		FS: disk, Directory: "archive", SegmentBytes: 1024, KeptKeyBytes: keptBytes,
+		GetFirstHeight: getFirstHeight, FindUnarchivedHeight: getFirstHeight,
+		NewColdReader: func(context.Context, uint64) *coldstore.Reader { return nil },
+	})
+	require.NoError(t, err)
+	for ; firstHeight <= 40; firstHeight++ {
+		blocks.addHeights(target, firstHeight)
+		require.NoError(t, target.Sync())
+	}
+	archived := blocks[36][0]
+	key, err := target.NewReader(40).ListKeys(archived.Account, archived.GetKeyNumber()-1, 1)
+	require.NoError(t, err)
+	require.Equal(t, archived.PaymentKey[:], key)
+	require.Less(t, measureFiles(t, disk, "archive/keys"), 2*keptBytes)
 }

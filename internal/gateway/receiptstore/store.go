@@ -55,6 +55,9 @@ type Config struct {
 	// FindUnarchivedHeight, if set, returns the lowest height whose receipts the cold store lacks. Anchors and payment keys are deleted
 	// only while that is not below GetFirstHeight.
 	FindUnarchivedHeight func() uint64
+	// KeptKeyBytes of the newest payment keys stay although the cold store has them, while Budget has room. A payer that lacks one then
+	// needs no cold store.
+	KeptKeyBytes uint64
 	// GetArchiveStart, if set, returns the height below which a retention had deleted the blocks before there was a cold store, or 0 if
 	// that is not known yet.
 	GetArchiveStart func() uint64

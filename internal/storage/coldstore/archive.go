@@ -53,6 +53,9 @@ type Config struct {
 	Shard    protocol.ShardID
 	Copies   []objectstore.Store // 1 to maxCopies.
 	Identity *age.HybridIdentity // Encrypts the objects, unless it is nil. It is post-quantum, because they are kept for decades.
+	// GenesisTime and MemoryBytes, the node's limit, bound the names that one copy may list.
+	GenesisTime protocol.Timestamp
+	MemoryBytes uint64
 	// LocalStore, if set, is trusted storage of this node, in which a gateway keeps the digests of the indexes that it has verified.
 	LocalStore objectstore.Store
 	// GroupSegments lets a test lower the number of segments per summary.

@@ -52,6 +52,7 @@ type Archiver struct {
 	series  []*series
 
 	independence  independenceState
+	recomputation recomputation
 	releaseMutex  sync.Mutex
 	repairedCount atomic.Uint64
 }
@@ -70,6 +71,7 @@ func (a *Archive) NewArchiver(config ArchiverConfig) *Archiver {
 
 func (a *Archiver) addSeries(names *catalog, build func(segment) ([][]byte, error), verify func(segment, *object) error) {
 	added := &series{Archiver: a, catalog: names, buildFrames: build, verifyObject: verify}
+	added.overlaps.ownSegments = map[segment]bool{}
 	added.digests, _ = lru.New[segment, protocol.Hash](cachedDigestCount) // Fails only for a size below 1.
 	added.releasedHeight.Store(a.config.Chain.GetFirstHeight())
 	added.findExpectedHeight() // Before any release.
@@ -98,9 +100,9 @@ func (a *Archiver) verifyBlocks(heights segment, source *object) error {
 }
 
 func (a *Archiver) buildReceipts(heights segment) ([][]byte, error) {
-	receipts, err := a.config.Receipts.ReadBlocks(heights.Begin, heights.End)
+	receipts, err := a.readOwnReceipts(heights)
 	if err != nil {
-		return nil, fmt.Errorf("receipts are %w: %w", chain.ErrUnavailable, err)
+		return nil, err
 	}
 	blocks, err := a.archive.readBlocks(a.archive.ctx, a.config.Chain, heights)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/storage/store"
+	"github.com/nalora/nalora/protocol"
 )
 
 const (
@@ -21,11 +22,13 @@ const (
 	segmentNameFormat = "%016x-%016x"
 	branchNameFormat  = segmentNameFormat + "-%016x"
 	maxSuspects       = 64
-	// A copy may list one name for every two blocks, which is the shortest segment, and maxExtraNames more.
+	// maxExtraNames is added to every limit of a copy's names.
 	maxExtraNames = 1 << 18
+	// memoryPerName of the node's memory allows one more name, which takes about a tenth of that while it is listed.
+	memoryPerName = 2 << 10
 )
 
-var errTooManyNames = errors.New("it lists more names than the chain can have segments")
+var errTooManyNames = errors.New("it lists more names than the chain's age, the other copies and this node's memory limit allow")
 
 // segment is a range of at most maxSegmentBlocks heights.
 type segment = store.Range
@@ -65,11 +68,14 @@ type catalog struct {
 	segments []segment
 	listings []listing // Of each of segments.
 	// covered ends at the first hole. It begins at 1 unless setStartHeight has been called.
-	covered store.Range
+	covered    store.Range
+	abandoned  []segment   // Their names of format version 3 belong to another branch.
+	hasRemoval atomic.Bool // The series has not seen the last removal of one.
 
 	listedEnd atomic.Uint64
 	// The next two count the names of each copy in listings and in unresolved.
 	acceptedCounts, unresolvedCounts [maxCopies]atomic.Uint64
+	listedCounts                     [maxCopies]atomic.Uint64 // The most names in one listing of each copy, also if they were not kept.
 }
 
 func newCatalog(prefix string) *catalog {
@@ -121,6 +127,9 @@ func (c *catalog) mergeClaims(claims []claim) {
 		c.listings, laterListings = append(c.listings, laterListings[:count]...), laterListings[count:]
 	}
 	for _, claimed := range claims {
+		if !claimed.hasBranch && slices.Contains(c.abandoned, claimed.segment) {
+			continue
+		}
 		appendLater(sort.Search(len(laterSegments), func(index int) bool {
 			return compareSegments(laterSegments[index], claimed.segment) > 0
 		}))
@@ -216,11 +225,27 @@ func (c *catalog) listSegments(endHeight uint64) (_ []segment, covered store.Ran
 	return c.segments[:count:count], c.covered
 }
 
-func (c *catalog) computeNameLimit() uint64 {
+func (c *catalog) getTip() *protocol.Header {
 	if trusted := c.trusted.Load(); trusted != nil {
-		return maxExtraNames + trusted.GetCommitted().Header.Height/2
+		return &trusted.GetCommitted().Header
 	}
-	return maxExtraNames
+	return new(protocol.Header)
+}
+
+// countPossibleNames assumes the shortest segments, of two blocks.
+func countPossibleNames(tip *protocol.Header) uint64 { return maxExtraNames + tip.Height/2 }
+
+// computeNameLimit returns the number of names that the node keeps for one copy. Only a lasting load ends most segments by their
+// receipts. That needs memory to spare, or another copy that lists as many.
+func (a *Archive) computeNameLimit(c *catalog, copyIndex int, tip *protocol.Header) uint64 {
+	spanCount := uint64(max(0, tip.Time.Time().Sub(a.config.GenesisTime.Time())/defaultSegmentSpan))
+	limit := tip.Height/maxSegmentBlocks + spanCount*3/2 + a.config.MemoryBytes/memoryPerName
+	for other := range a.config.Copies {
+		if other != copyIndex {
+			limit = max(limit, 2*max(c.listedCounts[other].Load(), c.acceptedCounts[other].Load()))
+		}
+	}
+	return min(maxExtraNames+limit, countPossibleNames(tip))
 }
 
 // refreshCatalog adds the segments that contain firstHeight or later ones. It lists the copies concurrently, so that a slow one
@@ -241,38 +266,7 @@ func (a *Archive) listCopies(c *catalog, firstHeight uint64, copies copySet) (co
 			continue
 		}
 		tasks.Go(func() {
-			ctx, cancel := context.WithCancelCause(a.ctx)
-			defer cancel(nil)
-			idleTimer, nameCount := time.AfterFunc(requestTimeout, func() { cancel(context.DeadlineExceeded) }), uint64(0)
-			defer idleTimer.Stop()
-			startAfter := c.formatName(claim{segment: segment{Begin: firstHeight - min(firstHeight, maxSegmentBlocks)}})
-			var claims []claim
-			maxCount := c.computeNameLimit()
-			visitName := func(name string) {
-				if nameCount++; nameCount > maxCount {
-					cancel(errTooManyNames)
-					return
-				}
-				idleTimer.Reset(requestTimeout)
-				if claimed, isValid := c.parseName(name); isValid {
-					claimed.copies = 1 << index
-					claims = append(claims, claimed)
-				}
-			}
-			err := a.runUnlessSuspended(index, func() error {
-				if c.acceptedCounts[index].Load()+c.unresolvedCounts[index].Load() > maxCount {
-					return errTooManyNames
-				}
-				err := listed.List(ctx, c.prefix, startAfter, visitName)
-				if err != nil || nameCount > maxCount {
-					err = cmp.Or(context.Cause(ctx), err)
-				}
-				return err
-			})
-			if nameCount <= maxCount {
-				c.addClaims(claims...)
-			}
-			if err != nil {
+			if err := a.listCopy(c, firstHeight, index); err != nil {
 				failures[index] = fmt.Errorf("list %s: %w", listed, err)
 			}
 		})
@@ -284,4 +278,49 @@ func (a *Archive) listCopies(c *catalog, firstHeight uint64, copies copySet) (co
 		}
 	}
 	return copies, errors.Join(failures...)
+}
+
+func (a *Archive) listCopy(c *catalog, firstHeight uint64, index int) error {
+	ctx, cancel := context.WithCancelCause(a.ctx)
+	defer cancel(nil)
+	idleTimer, nameCount := time.AfterFunc(requestTimeout, func() { cancel(context.DeadlineExceeded) }), uint64(0)
+	defer idleTimer.Stop()
+	startAfter := c.formatName(claim{segment: segment{Begin: firstHeight - min(firstHeight, maxSegmentBlocks)}})
+	var claims []claim
+	tip := c.getTip()
+	maxCount, maxListedCount := a.computeNameLimit(c, index, tip), countPossibleNames(tip)
+	if c.listedCounts[index].Load() > maxCount { // The other copies' limits need no second count.
+		maxListedCount = maxCount
+	}
+	visitName := func(name string) {
+		if nameCount++; nameCount > maxListedCount {
+			cancel(errTooManyNames)
+			return
+		}
+		if idleTimer.Reset(requestTimeout); nameCount > maxCount {
+			claims = nil
+		} else if claimed, isValid := c.parseName(name); isValid {
+			claimed.copies = 1 << index
+			claims = append(claims, claimed)
+		}
+	}
+	err := a.runUnlessSuspended(index, func() error {
+		if c.acceptedCounts[index].Load()+c.unresolvedCounts[index].Load() > maxCount {
+			return errTooManyNames
+		}
+		err := a.config.Copies[index].List(ctx, c.prefix, startAfter, visitName)
+		if err == nil || nameCount > maxListedCount {
+			c.listedCounts[index].Store(max(c.listedCounts[index].Load(), nameCount))
+		}
+		if nameCount > maxCount {
+			return errTooManyNames
+		} else if err != nil {
+			err = cmp.Or(context.Cause(ctx), err)
+		}
+		return err
+	})
+	if nameCount <= maxCount {
+		c.addClaims(claims...)
+	}
+	return err
 }

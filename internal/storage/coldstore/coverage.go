@@ -22,6 +22,13 @@ type coverage struct {
 	startHeight, savedStartHeight uint64
 }
 
+func (c *coverage) resetHeights() {
+	c.requiredHeight.Store(0)
+	for index := range c.copyHeights {
+		c.copyHeights[index].Store(0)
+	}
+}
+
 // findExpectedHeight returns the height from which the archive must be complete: the lowest that the node has stored, or seen listed,
 // since it has had an archive. The node records it, because a listing cannot tell expired blocks from lost objects.
 func (s *series) findExpectedHeight() uint64 {
@@ -32,10 +39,7 @@ func (s *series) findExpectedHeight() uint64 {
 	}
 	if segments, _ := s.catalog.listSegments(c.startHeight); len(segments) > 0 {
 		c.startHeight = segments[0].Begin
-		c.requiredHeight.Store(0)
-		for index := range c.copyHeights {
-			c.copyHeights[index].Store(0)
-		}
+		c.resetHeights()
 	}
 	if c.startHeight != c.savedStartHeight && s.config.Chain.SaveArchiveStart(kind, c.startHeight) == nil { // The next step retries.
 		c.savedStartHeight = c.startHeight

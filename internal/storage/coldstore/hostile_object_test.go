@@ -9,10 +9,12 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/storage/objectstore"
+	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
@@ -128,4 +130,14 @@ func TestListingsOfOneCopyAreBounded(t *testing.T) {
 		require.ErrorIs(t, archive.refreshCatalog(archive.blocks, 1), errTooManyNames)
 		require.Equal(t, acceptedListings*int(nameCount), len(archive.blocks.segments))
 	}
+}
+
+func TestLongChainDoesNotLetOneCopyListMoreNamesThanTheOthers(t *testing.T) {
+	t.Parallel()
+	const height, honestCount = 50_000_000, 20_000_000
+	archive := New(t.Context(), Config{Copies: []objectstore.Store{newStore(t), newStore(t)}, MemoryBytes: 1 << 30})
+	tip := &protocol.Header{Height: height, Time: protocol.Timestamp(0).Add(30 * 24 * time.Hour)}
+	archive.blocks.listedCounts[0].Store(honestCount)
+	require.Less(t, archive.computeNameLimit(archive.blocks, 0, tip), uint64(1_000_000))
+	require.GreaterOrEqual(t, archive.computeNameLimit(archive.blocks, 1, tip), uint64(honestCount))
 }

@@ -3,7 +3,6 @@ package coldstore
 import (
 	"cmp"
 	"errors"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -39,22 +38,23 @@ type series struct {
 	releasedHeight, archivedHeight atomic.Uint64
 	lastErr                        atomic.Pointer[error]
 
-	isListed            bool // Every copy has been listed from the genesis.
-	isStandby           bool // Another node has uploaded the previous segment.
-	isPending           bool // It counts in Archive.pendingSeriesCount.
-	hasTriedUpload      bool // In the current step.
-	open                openSegment
-	blockedSince        time.Time // Since when the node has lacked the data of the next segment, or zero.
-	scrubAt             time.Time
-	uploadErr, scrubErr error
-	completions         [maxCopies]completion // By index of Config.Copies.
-	coverage            coverage
-	listedCopies        copySet // They have been listed from the genesis.
+	isListed       bool // Every copy has been listed from the genesis.
+	isStandby      bool // Another node has uploaded the previous segment.
+	isPending      bool // It counts in Archive.pendingSeriesCount.
+	hasTriedUpload bool // In the current step.
+	open           openSegment
+	blockedSince   time.Time // Since when the node has lacked the data of the next segment, or zero.
+	scrubAt        time.Time
+	uploadErr      error
+	completions    [maxCopies]completion // By index of Config.Copies.
+	coverage       coverage
+	overlaps       overlapCheck
+	listedCopies   copySet // They have been listed from the genesis.
 	// Neither the node nor the archive has skippedHeights. No copy of the next segment to release has been valid from unverifiedSince on.
 	skippedHeights  store.RangeSet
 	unverifiedSince time.Time
-	// failedSegment has failed its scrub. It is checked again at retryScrubAt, and scrubErr stays until it passes.
-	failedSegment  segment
+	// One of failedScrubs is checked again at retryScrubAt, in turns.
+	failedScrubs   []failedScrub
 	retryScrubAt   time.Time
 	handoverListAt time.Time
 	handoverErr    error
@@ -82,7 +82,10 @@ func (s *series) runStep(now time.Time) (hasProgressed bool, err error) {
 		listed, listErr = s.archive.listCopies(s.catalog, 1, ^s.listedCopies)
 		s.listedCopies, s.isListed = s.listedCopies|listed, listErr == nil
 	}
-	s.catalog.addClaims()
+	if s.catalog.addClaims(); s.catalog == s.archive.blocks {
+		s.checkOverlaps(now)
+	}
+	s.applyRemovals()
 	isUploaded, uploadErr := s.uploadNext(now)
 	isReleased, releaseErr := s.releaseNext(now)
 	s.setPending(isUploaded || isReleased || s.hasTriedUpload || releaseErr != nil)
@@ -90,12 +93,18 @@ func (s *series) runStep(now time.Time) (hasProgressed bool, err error) {
 	s.retryIndependence(now)
 	isCompleted := s.completeNext(now)
 	isVerified, verifyErr := s.verifyNext(now)
+	var isRecomputed bool
+	var recomputeErr error
+	if s.catalog == s.archive.receipts {
+		isRecomputed = s.recomputeNext(now)
+		recomputeErr = s.recomputation.err
+	}
 	err = cmp.Or(uploadErr, releaseErr, listErr, verifyErr)
 	if isUploaded { // With more copies than required, an upload can succeed although one fails.
 		s.uploadErr = uploadErr
 	}
-	s.lastErr.Store(new(cmp.Or(err, s.updateCoverage(now), s.uploadErr, s.scrubErr)))
-	return isUploaded || isReleased || isCompleted || isVerified, err
+	s.lastErr.Store(new(errors.Join(cmp.Or(err, s.updateCoverage(now), s.uploadErr, s.getScrubError()), recomputeErr)))
+	return isUploaded || isReleased || isCompleted || isVerified || isRecomputed, err
 }
 
 func (s *series) setPending(isPending bool) {
@@ -251,29 +260,4 @@ func (s *series) completeCopy(now time.Time, copyIndex int) (hasProgressed bool)
 		break
 	}
 	return hasProgressed
-}
-
-// scrubNext verifies and repairs a segment of which a read has failed, or else now and then a random one.
-func (s *series) scrubNext(now time.Time) {
-	if s.scrubErr != nil && !now.Before(s.retryScrubAt) {
-		s.scrubSegment(now, s.failedSegment)
-	}
-	select {
-	case heights := <-s.catalog.suspects:
-		s.scrubSegment(now, heights)
-	default:
-		if s.scrubAt = cmp.Or(s.scrubAt, now.Add(scrubInterval)); now.Before(s.scrubAt) {
-			return
-		}
-		listed, isFound := s.findSegment(rand.N(max(1, s.archivedHeight.Load()))) //nolint:gosec // It only spreads the work.
-		if s.scrubAt = now.Add(scrubInterval); isFound {
-			s.scrubSegment(now, listed.segment)
-		}
-	}
-}
-
-func (s *series) scrubSegment(now time.Time, heights segment) {
-	if _, err := s.ensureCopies(heights); s.scrubErr == nil || heights == s.failedSegment {
-		s.failedSegment, s.scrubErr, s.retryScrubAt = heights, err, now.Add(scrubRetryInterval)
-	}
 }

@@ -1,0 +1,69 @@
+package coldstore
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
+	"github.com/nalora/nalora/internal/storage/objectstore"
+	"github.com/nalora/nalora/protocol"
+)
+
+func TestReceiptsThatEveryCopyHasLostAreRecomputed(t *testing.T) {
+	for name, loseObject := range map[string]func(string) error{
+		"missing": os.Remove, "damaged": func(path string) error { return os.Truncate(path, 9) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, first, second := newDirectoryFixture(t)
+			f.requireRelease()
+			expected := readObjects(t, first)
+			for _, store := range []*faultyStore{first, second} {
+				for _, lost := range []segment{{Begin: 7, End: 10}, {Begin: 10, End: 13}} {
+					require.NoError(t, loseObject(filepath.Join(store.String(), f.archive.receipts.getName(lost))))
+				}
+			}
+			f.restartNode()
+			_ = f.runArchiver()
+			entry, _ := f.findByID(f.Reference.Results[8].Receipts[0].TransactionID)
+			require.Nil(t, entry)
+			require.Error(t, f.runArchiver())
+
+			f.Now = f.Now.Add(holeDelay)
+			f.requireRelease()
+			f.requireArchivedHistory()
+			require.Equal(t, expected, readObjects(t, first))
+			require.Equal(t, expected, readObjects(t, second))
+		})
+	}
+}
+
+func TestOverlappingVersion3ObjectsOfAnotherBranchAreIgnored(t *testing.T) {
+	f, first, second := newDirectoryFixture(t)
+	f.requireRelease()
+	reference := ledgertest.NewNetwork(ledgertest.Options{}).NewChain(t, 0)
+	for height := range tipHeight {
+		sent := reference.SignTransfer(reference.GetAccount(1), reference.GetAccount(2).Address, 7)
+		blockTime := reference.Network.Genesis.Time.Add(time.Duration(height+1) * 700 * time.Millisecond)
+		reference.AppendBlockAt(blockTime, protocol.Body{Transactions: []*protocol.Transaction{sent}})
+	}
+	config, source := f.archive.config, newStore(t)
+	config.Copies = []objectstore.Store{source}
+	other := f.startNode(reference, tipHeight, config)
+	require.NoError(t, other.runArchiver())
+	for _, names := range []*catalog{other.archive.blocks, other.archive.receipts} {
+		for _, heights := range names.segments {
+			_, data := readObjectFile(t, source, names.getName(heights))
+			for _, store := range []*faultyStore{first, second} {
+				require.NoError(t, store.Put(t.Context(), names.formatName(claim{segment: heights}), data))
+			}
+		}
+	}
+	f.restartNode()
+	f.requireRelease()
+	f.requireArchivedHistory()
+	require.Empty(t, f.archive.receipts.listOverlappingVersion3())
+}
