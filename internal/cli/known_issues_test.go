@@ -26,7 +26,6 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/internal/node/validator"
 	"github.com/nalora/nalora/internal/testnet/knownissue"
@@ -145,19 +144,6 @@ func TestKnownIssueOversizedOrderFailsAfterSigning(t *testing.T) {
 	}
 	_, stderr, _ := user.tryCommand("order", "submit", "consent.json")
 	assert.NotContains(knownissue.ExpectFailure(t), stderr, fmt.Sprint("the limit is ", protocol.MaxPayloadBytes))
-}
-
-func TestKnownIssueTemplateDropsArchive(t *testing.T) {
-	user := newTerminal(t)
-	user.startDevnet("--shards", "1", "--gateways", "1")
-	var template, created config.Node
-	require.NoError(t, configfile.DecodeFile(user.joinPath("net/gateway-0-0/config.toml"), &template))
-	template.Archive.Copies = []config.ArchiveCopy{{Directory: t.TempDir()}, {Directory: t.TempDir()}}
-	require.NoError(t, configfile.EncodeFile(user.joinPath("net/gateway-0-0/template.toml"), &template))
-	user.runCommand("gateway", "init", "added", "--shard", "0", "--address", reserveAddress(t),
-		"--template", "net/gateway-0-0/template.toml")
-	require.NoError(t, configfile.DecodeFile(user.joinPath("added/config.toml"), &created))
-	assert.Equal(knownissue.ExpectFailure(t), template.Archive, created.Archive)
 }
 
 func TestKnownIssueProxyTokenInStateDirectory(t *testing.T) {

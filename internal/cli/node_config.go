@@ -8,6 +8,7 @@ import (
 
 	"github.com/nalora/nalora/internal/cli/operator/provision"
 	"github.com/nalora/nalora/internal/config"
+	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -23,6 +24,16 @@ func setNodeAction(command *cobra.Command, runAction func(*cobra.Command, *confi
 		return runAction(command, settings)
 	}
 	return command
+}
+
+// describeArchiveSecrets returns one line for each secret file that the operator of the node in directory must supply.
+func describeArchiveSecrets(directory string, settings *config.Node) (lines string) {
+	for _, secretPath := range settings.Archive.ListSecretPaths() {
+		path := *secretPath
+		configfile.ResolvePaths(filepath.Join(directory, provision.ConfigFileName), &path)
+		lines += fmt.Sprintf("\nThe archive needs the secret file %s before the node can start.", path)
+	}
+	return lines
 }
 
 // newInitCommand returns the init subcommand of validator, or of gateway.
@@ -54,14 +65,16 @@ func newInitCommand(isValidator bool) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return printResult(command, identity, "Created node %s on shard %d.\n%s is public. %s never leaves this machine.",
+			return printResult(command, identity, "Created node %s on shard %d.\n%s is public. %s never leaves this machine.%s",
 				identity.NodeKey, identity.Shard,
-				filepath.Join(arguments[0], provision.IdentityFileName), filepath.Join(arguments[0], settings.SignerDirectory))
+				filepath.Join(arguments[0], provision.IdentityFileName), filepath.Join(arguments[0], settings.SignerDirectory),
+				describeArchiveSecrets(arguments[0], settings))
 		},
 	}
 	command.Flags().StringVar(&address, "address", "", "the HOST:PORT at which peers dial this node")
 	command.Flags().StringVar(&templatePath, "template", "",
-		"to join a running network: take the genesis, allocations, seeds and followers from this configuration `file` of the same shard")
+		"to join a running network: take the genesis, allocations, seeds, followers, archive and disk budget from this "+
+			"configuration `file` of the same shard")
 	if isValidator {
 		addTextFlag(command, "owner", &owner, "the `address` of the account that owns the stake; its shard is the validator's")
 		requireFlags(command, "address", "owner")

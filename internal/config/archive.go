@@ -48,6 +48,15 @@ func (a *Archive) ListPaths() []*string {
 	return paths
 }
 
+// ListSecretPaths returns those of ListPaths that name a secret file.
+func (a *Archive) ListSecretPaths() []*string {
+	paths := []*string{&a.Identity}
+	for index := range a.Copies {
+		paths = append(paths, &a.Copies[index].Credentials)
+	}
+	return slices.DeleteFunc(paths, func(path *string) bool { return *path == "" })
+}
+
 func (a *Archive) resolvePaths(filePath string) { configfile.ResolvePaths(filePath, a.ListPaths()...) }
 
 func (a *Archive) validate() error {

@@ -6,4 +6,4 @@
 
 **Fix.** The manual gives the `ReadWritePaths` line. It was not tested under systemd: the tester's script only searches the manual for that setting.
 
-**Left open.** `TestKnownIssueTemplateDropsArchive` and `TestKnownIssueArchiveDirectoryIsPrivate` show the row's other faults.
+The row's other faults are in [their own file](arc-18-template-and-permissions.md).

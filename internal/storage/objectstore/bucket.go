@@ -60,7 +60,8 @@ func convertError(err error) error {
 // Put implements Store.
 func (b *Bucket) Put(ctx context.Context, name string, data []byte) error {
 	_, err := b.client.Client.PutObject(ctx, b.name, name, bytes.NewReader(data), int64(len(data)),
-		minio.PutObjectOptions{DisableMultipart: true}) // An interrupted multipart upload would leave its parts behind.
+		// An interrupted multipart upload would leave its parts behind, and a bucket with Object Lock requires Content-MD5.
+		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true})
 	return err
 }
 

@@ -11,21 +11,31 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func startBucket(t *testing.T, handler http.HandlerFunc) *Bucket {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	endpoint, err := url.Parse(server.URL)
+	require.NoError(t, err)
+	bucket, err := NewBucket(BucketConfig{Endpoint: endpoint, Name: "history", Region: "test", AccessKeyID: "id", SecretAccessKey: "key"})
+	require.NoError(t, err)
+	return bucket
+}
+
 func TestBucketReturnsOnlyTheRequestedRange(t *testing.T) {
 	for servedRange, expectedErr := range map[string]error{"bytes=2-4": nil, "": nil, "bytes=0-2": ErrRangeIgnored} {
-		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		bucket := startBucket(t, func(writer http.ResponseWriter, request *http.Request) {
 			request.Header.Set("Range", servedRange)
 			http.ServeContent(writer, request, "", time.Now(), strings.NewReader("0123456789"))
-		}))
-		t.Cleanup(server.Close)
-		endpoint, err := url.Parse(server.URL)
-		require.NoError(t, err)
-		bucket, err := NewBucket(BucketConfig{
-			Endpoint: endpoint, Name: "history", Region: "test", AccessKeyID: "id", SecretAccessKey: "key",
 		})
-		require.NoError(t, err)
 		buffer := make([]byte, 3)
 		require.ErrorIs(t, bucket.ReadAt(t.Context(), "object", buffer, 2), expectedErr)
 		require.Equal(t, expectedErr == nil, string(buffer) == "234")
 	}
+}
+
+func TestUploadHasTheChecksumThatObjectLockRequires(t *testing.T) {
+	checksums := make(chan string, 1)
+	bucket := startBucket(t, func(_ http.ResponseWriter, request *http.Request) { checksums <- request.Header.Get("Content-Md5") })
+	require.NoError(t, bucket.Put(t.Context(), "object", []byte("abc")))
+	require.Equal(t, "kAFQmDzST7DWlj99KOF/cg==", <-checksums)
 }

@@ -27,7 +27,7 @@ func (d Directory) getPath(name string) (string, error) {
 	return filepath.Join(string(d), filepath.FromSlash(name)), nil
 }
 
-// Put implements Store.
+// Put implements Store. If the group can write to the directory, it can use every new entry too, whatever the umask.
 func (d Directory) Put(_ context.Context, name string, data []byte) error {
 	path, err := d.getPath(name)
 	if err == nil {
@@ -36,7 +36,25 @@ func (d Directory) Put(_ context.Context, name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.WriteBytes(path, data, 0o600)
+	root, err := os.Stat(string(d))
+	if err != nil {
+		return err
+	}
+	isShared := root.Mode()&0o020 != 0
+	for parent := filepath.Dir(filepath.FromSlash(name)); isShared && parent != "."; parent = filepath.Dir(parent) {
+		grantGroupAccess(filepath.Join(string(d), parent), 0o070)
+	}
+	if err = atomicfile.WriteBytes(path, data, 0o600); err == nil && isShared {
+		grantGroupAccess(path, 0o040)
+	}
+	return err
+}
+
+// grantGroupAccess ignores failures: the entry can belong to another user, or to a file system without permissions.
+func grantGroupAccess(path string, permissions fs.FileMode) {
+	if information, err := os.Stat(path); err == nil && information.Mode()&permissions != permissions {
+		_ = os.Chmod(path, information.Mode()|permissions)
+	}
 }
 
 // GetSize implements Store.

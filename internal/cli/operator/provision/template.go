@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/config/genesis"
@@ -12,6 +13,7 @@ import (
 
 // Template is what a new node takes from an existing node of its shard. It holds no key.
 type Template struct {
+	directory   string
 	settings    *config.Node
 	genesis     *protocol.Genesis
 	allocations protocol.Allocations
@@ -19,7 +21,10 @@ type Template struct {
 
 // LoadTemplate reads the configuration at path, and the genesis and allocations that it names.
 func LoadTemplate(path string) (_ *Template, err error) {
-	template := &Template{}
+	if path, err = filepath.Abs(path); err != nil { // The new node needs the archive's directories from any working directory.
+		return nil, err
+	}
+	template := &Template{directory: filepath.Dir(path)}
 	if template.settings, err = config.Load(path); err != nil {
 		return nil, err
 	}
@@ -41,6 +46,7 @@ func (t *Template) InitializeNode(directory string, settings *config.Node, owner
 	} else {
 		settings.Upstreams = t.settings.Upstreams
 	}
+	t.copyArchive(settings)
 	identity, err := InitializeNode(directory, settings, owner)
 	if err != nil {
 		return nil, err
@@ -48,4 +54,18 @@ func (t *Template) InitializeNode(directory string, settings *config.Node, owner
 	return identity, errors.Join(
 		genesis.Write(filepath.Join(directory, settings.Genesis), t.genesis),
 		genesis.WriteAllocations(filepath.Join(directory, settings.Allocations), t.allocations))
+}
+
+// copyArchive expects a secret file that is beside the template to be beside the new configuration.
+func (t *Template) copyArchive(settings *config.Node) {
+	if len(t.settings.Archive.Copies) == 0 {
+		return
+	}
+	settings.Archive.Identity, settings.Archive.Copies = t.settings.Archive.Identity, slices.Clone(t.settings.Archive.Copies)
+	settings.DiskBudgetMiB = t.settings.DiskBudgetMiB
+	for _, path := range settings.Archive.ListSecretPaths() {
+		if relativePath, err := filepath.Rel(t.directory, *path); err == nil && filepath.IsLocal(relativePath) {
+			*path = relativePath
+		}
+	}
 }
