@@ -26,7 +26,6 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/internal/node/validator"
 	"github.com/nalora/nalora/internal/testnet/knownissue"
 	"github.com/nalora/nalora/lightclient"
