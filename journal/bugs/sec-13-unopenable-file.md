@@ -9,7 +9,10 @@
 **Fix.** `EIO`, `EUCLEAN` and `EBADMSG` count as damage when a segment, a mirror file or an index run is opened. After an unopenable newest segment, the log continues in a file of another name.
 A tail that the device cannot read is reported as damage.
 
-**Still open.** A table or an outbox segment that cannot be opened is not replaced, so its writes fail. A vote log or index whose damaged file cannot be deleted either still prevents the start.
+**Second fix.** The writes of a table or an outbox segment that cannot be opened go to a file with the suffix `.replacement`, and the repair fills that. A table still reads its older rows from the original, so a transient
+error loses none. `TestUnopenableTableIsReplacedAndKeepsItsOlderRows` and `TestRecordsOfAnUnopenableSegmentCanBeRewritten` show both.
+
+**Still open.** A replacement that cannot be opened is not replaced again. A vote log or index whose damaged file cannot be deleted either still prevents the start.
 
 **Cost.** A transient `EIO` at a start now discards the vote log, so the validator recovers as with an empty one.
 

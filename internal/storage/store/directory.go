@@ -2,8 +2,10 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,6 +54,11 @@ func removeIfPresent(fileSystem vfs.FS, path string) error {
 	return nil
 }
 
+// replacementSuffix ends the name of a file that takes the writes for one that the device could not open.
+const replacementSuffix = ".replacement"
+
+var errUnopenable = errors.New("the device cannot open the file")
+
 // fileOpener opens the files of one directory for writing.
 type fileOpener struct {
 	fileSystem   vfs.FS
@@ -67,6 +74,17 @@ func (o *fileOpener) makeDirectory() (err error) {
 	return err
 }
 
+// openOrReplace is openDurable for the file at path. If the device cannot open that, it opens the file with replacementSuffix instead,
+// because a damaged inode can also prevent a removal.
+func (o *fileOpener) openOrReplace(path string) (file vfs.File, isReplaced bool, err error) {
+	file, err = o.openDurable(path, false)
+	if !errors.Is(err, errUnopenable) || strings.HasSuffix(path, replacementSuffix) {
+		return file, false, err
+	}
+	file, err = o.openDurable(path+replacementSuffix, false)
+	return file, err == nil, err
+}
+
 // openDurable opens or creates the file at path, and makes its directory entry durable.
 func (o *fileOpener) openDurable(path string, shouldTruncate bool) (file vfs.File, err error) {
 	if err := o.makeDirectory(); err != nil {
@@ -77,7 +95,9 @@ func (o *fileOpener) openDurable(path string, shouldTruncate bool) (file vfs.Fil
 	} else {
 		file, err = o.fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	}
-	if err != nil {
+	if IsUnreadable(err) {
+		return nil, fmt.Errorf("%w: %w", errUnopenable, err)
+	} else if err != nil {
 		return nil, err
 	}
 	if err := SyncDirectory(o.fileSystem, o.directory); err != nil {

@@ -41,6 +41,7 @@ type Segments struct {
 	backlog         *mirrorBacklog // Receives the durable records. Nil without a Mirror.
 
 	isNewestMissing atomic.Bool // A read has found that the newest segment was deleted.
+	replacedBases   sync.Map    // Its keys are the bases whose file has replacementSuffix.
 }
 
 // buffer holds framed records that are not yet durable.
@@ -52,7 +53,11 @@ type buffer struct {
 func (b buffer) getEnd() Position { return b.begin + uint64(len(b.data)) }
 
 func (s *Segments) getPath(base Position) string {
-	return s.fileSystem.PathJoin(s.directory, fmt.Sprintf(segmentNameFormat, base))
+	path := s.fileSystem.PathJoin(s.directory, fmt.Sprintf(segmentNameFormat, base))
+	if _, isReplaced := s.replacedBases.Load(base); isReplaced {
+		return path + replacementSuffix
+	}
+	return path
 }
 
 // findSegment returns the index in bases of the segment that holds position, or -1.
@@ -127,7 +132,11 @@ func (s *Segments) RemoveBefore(position Position) error {
 		return nil
 	}
 	for _, base := range obsolete {
-		if err := removeIfPresent(s.fileSystem, s.getPath(base)); err != nil {
+		path := s.getPath(base)
+		if _, isReplaced := s.replacedBases.LoadAndDelete(base); isReplaced {
+			_ = s.fileSystem.Remove(s.getPath(base)) // Its inode may still be damaged.
+		}
+		if err := removeIfPresent(s.fileSystem, path); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -27,11 +29,15 @@ func ListSegments(fileSystem vfs.FS, directory string, segmentBytes uint64) (*Se
 	names, err := ListDirectory(fileSystem, directory)
 	for _, name := range names {
 		var base Position
+		name, isReplaced := strings.CutSuffix(name, replacementSuffix)
 		if _, err := fmt.Sscanf(name, segmentNameFormat, &base); err != nil || name != fmt.Sprintf(segmentNameFormat, base) {
 			return nil, fmt.Errorf("%s holds %q, which is not a segment in format version 1", directory, name)
 		}
-		s.bases = append(s.bases, base)
+		if s.bases = append(s.bases, base); isReplaced {
+			s.replacedBases.Store(base, nil)
+		}
 	}
+	s.bases = slices.Compact(s.bases)
 	return s, err
 }
 

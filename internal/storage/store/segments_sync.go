@@ -63,9 +63,13 @@ func (s *Segments) Rewrite(position Position, value codec.Value) error {
 	}
 	base := s.bases[s.findSegment(position)]
 	s.mutex.Unlock()
-	file, err := s.openDurable(s.getPath(base), false)
+	file, isReplaced, err := s.openOrReplace(s.getPath(base))
 	if err != nil {
 		return err
+	} else if isReplaced {
+		if s.replacedBases.Store(base, nil); base == s.getNewestBase() { // Later records must not go to the old file.
+			s.needsSegment, s.recovered = true, buffer{}
+		}
 	}
 	return errors.Join(writeDurably(file, record, position-base), file.Close())
 }

@@ -4,10 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -28,9 +30,12 @@ type Table struct {
 	mutex  sync.Mutex     // Guards the next group, and is not held while writing.
 	sealed map[uint64]Row // The rows that Sync is writing, or failed to write.
 	open   map[uint64]Row // Newer rows.
-	reader vfs.File       // Opened by the first read that needs it.
+	// readers has the file at path and its replacement, each opened by the first read that needs it.
+	readers [2]vfs.File
+	// hasReplacement is nil until it is known. The replacement then takes all writes, and its rows hide those of the file at path.
+	hasReplacement atomic.Pointer[bool]
 
-	readerMutex sync.RWMutex // Shared by reads, and exclusive while reader is closed.
+	readerMutex sync.RWMutex // Shared by reads, and exclusive while readers are closed.
 	syncMutex   sync.Mutex
 }
 
@@ -55,13 +60,17 @@ func (t *Table) Put(index uint64, row Row) {
 func (t *Table) Get(index uint64) (Row, error) {
 	t.readerMutex.RLock()
 	defer t.readerMutex.RUnlock()
-	row, reader, err := t.locateRow(index)
-	if reader == nil && err == nil {
+	row, isBuffered := t.findBufferedRow(index)
+	if isBuffered {
 		return row, nil
 	}
 	var stored [storedRowBytes]byte
+	fileIndex, err := t.findNewestFile()
 	if err == nil {
-		_, err = reader.ReadAt(stored[:], int64(index)*int64(storedRowBytes))
+		stored, err = t.readRow(fileIndex, index)
+	}
+	if fileIndex > 0 && stored == [storedRowBytes]byte{} && (err == nil || errors.Is(err, io.EOF)) { // The row is older than the replacement.
+		stored, err = t.readRow(0, index)
 	}
 	if err != nil && !IsUnreadable(err) && !errors.Is(err, fs.ErrNotExist) {
 		return Row{}, err
@@ -73,19 +82,45 @@ func (t *Table) Get(index uint64) (Row, error) {
 	return Row(stored[:]), nil
 }
 
-// locateRow returns either the buffered row at index or the file.
-func (t *Table) locateRow(index uint64) (row Row, reader vfs.File, err error) {
+func (t *Table) findBufferedRow(index uint64) (row Row, isBuffered bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, rows := range [...]map[uint64]Row{t.open, t.sealed} {
-		if row, isBuffered := rows[index]; isBuffered {
-			return row, nil, nil
+	if row, isBuffered = t.open[index]; !isBuffered {
+		row, isBuffered = t.sealed[index]
+	}
+	return row, isBuffered
+}
+
+func (t *Table) getPath(fileIndex int) string {
+	return t.path + [...]string{"", replacementSuffix}[fileIndex]
+}
+
+// findNewestFile returns the index in readers of the file that takes the writes.
+func (t *Table) findNewestFile() (fileIndex int, _ error) {
+	if t.hasReplacement.Load() == nil {
+		_, err := t.fileSystem.Stat(t.getPath(1))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return 0, err
 		}
+		t.hasReplacement.CompareAndSwap(nil, new(err == nil))
 	}
-	if t.reader == nil {
-		t.reader, err = t.fileSystem.Open(t.path)
+	if *t.hasReplacement.Load() {
+		return 1, nil
 	}
-	return row, t.reader, err
+	return 0, nil
+}
+
+// readRow needs a shared lock of readerMutex.
+func (t *Table) readRow(fileIndex int, index uint64) (stored [storedRowBytes]byte, err error) {
+	t.mutex.Lock()
+	if t.readers[fileIndex] == nil {
+		t.readers[fileIndex], err = t.fileSystem.Open(t.getPath(fileIndex))
+	}
+	reader := t.readers[fileIndex]
+	if t.mutex.Unlock(); err == nil {
+		_, err = reader.ReadAt(stored[:], int64(index)*int64(storedRowBytes))
+	}
+	return stored, err
 }
 
 // Sync makes every row put before the call durable. After an error it can be called again.
@@ -115,9 +150,15 @@ func (t *Table) writeSealed() (err error) {
 	if len(t.sealed) == 0 {
 		return nil
 	}
-	file, err := t.openDurable(t.path, false)
+	fileIndex, err := t.findNewestFile()
 	if err != nil {
 		return err
+	}
+	file, isReplaced, err := t.openOrReplace(t.getPath(fileIndex))
+	if err != nil {
+		return err
+	} else if isReplaced {
+		t.hasReplacement.Store(new(true))
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	indexes := slices.Sorted(maps.Keys(t.sealed))
@@ -141,5 +182,5 @@ func (t *Table) Close() error {
 	defer t.readerMutex.Unlock()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return closeOptional(&t.reader)
+	return errors.Join(closeOptional(&t.readers[0]), closeOptional(&t.readers[1]))
 }

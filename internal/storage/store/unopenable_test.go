@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"errors"
 	"syscall"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/internal/storage/store/storetest"
+	"github.com/nalora/nalora/protocol"
 )
 
 // damageInode returns a file system on which every operation on the first file in directory fails with errno.
@@ -61,4 +63,60 @@ func TestLogWithAnUnreadableSegmentIsDamaged(t *testing.T) {
 		return map[errorfs.OpKind]error{errorfs.OpFileReadAt: syscall.EIO}[operation.Kind]
 	})), sourcePath)
 	require.ErrorIs(t, err, store.ErrDamaged, "a bad sector is no torn write")
+}
+
+func TestUnopenableTableIsReplacedAndKeepsItsOlderRows(t *testing.T) {
+	const directory, path = "/tables", "/tables/headers"
+	disk := storetest.NewDisk()
+	writeRows := func(fileSystem vfs.FS, value byte, indexes ...uint64) *store.Table {
+		table := store.NewTable(fileSystem, path)
+		for _, index := range indexes {
+			table.Put(index, store.Row{value})
+		}
+		require.NoError(t, table.Sync())
+		return table
+	}
+	writeRows(disk, 1, 0, 1, 9)
+	table := writeRows(damageInode(t, disk, directory, syscall.EIO), 2, 1, 2)
+	_, err := table.Get(0)
+	require.ErrorIs(t, err, store.ErrNotFound)
+
+	table = writeRows(disk.Crash(0, 0), 3, 2) // The fault has ended.
+	for index, expected := range map[uint64]byte{0: 1, 1: 2, 2: 3, 9: 1} {
+		row, err := table.Get(index)
+		require.NoError(t, err)
+		require.Equal(t, store.Row{expected}, row)
+	}
+}
+
+func TestRecordsOfAnUnopenableSegmentCanBeRewritten(t *testing.T) {
+	disk, values := storetest.NewDisk(), []*protocol.Hash{{1}, {2}, {3}}
+	openLog := func(fileSystem vfs.FS, start store.Position) *store.Segments {
+		log, err := store.ListSegments(fileSystem, sourcePath, 1<<20)
+		require.NoError(t, err)
+		require.NoError(t, log.Recover(start, store.Visitor{}))
+		return log
+	}
+	var positions []store.Position
+	appendValue := func(log *store.Segments) {
+		position, err := log.Append(values[len(positions)])
+		require.NoError(t, errors.Join(err, log.Sync()))
+		positions = append(positions, position)
+	}
+	log := openLog(disk, 0)
+	appendValue(log)
+	appendValue(log)
+	damaged := damageInode(t, disk, sourcePath, syscall.EIO)
+	log = openLog(damaged, log.GetEnd())
+	for index, position := range positions {
+		require.NoError(t, log.Rewrite(position, values[index]))
+	}
+	appendValue(log)
+	log = openLog(damaged, log.GetEnd())
+	for index, position := range positions {
+		var stored protocol.Hash
+		require.NoError(t, log.Decode(position, &stored))
+		require.Equal(t, *values[index], stored)
+	}
+	require.NoError(t, log.RemoveBefore(positions[2]))
 }
