@@ -73,7 +73,7 @@ func newInitCommand(isValidator bool) *cobra.Command {
 	}
 	command.Flags().StringVar(&address, "address", "", "the HOST:PORT at which peers dial this node")
 	command.Flags().StringVar(&templatePath, "template", "",
-		"to join a running network: take the genesis, allocations, seeds, followers, archive and disk budget from this "+
+		"to join a running network: take the genesis, allocations, seeds, followers and archive from this "+
 			"configuration `file` of the same shard")
 	if isValidator {
 		addTextFlag(command, "owner", &owner, "the `address` of the account that owns the stake; its shard is the validator's")

@@ -14,7 +14,7 @@ func TestTemplateSuppliesTheArchiveAndNamesItsSecretFiles(t *testing.T) {
 	user.startDevnet("--shards", "1", "--gateways", "1")
 	var template, created config.Node
 	require.NoError(t, configfile.DecodeFile(user.joinPath("net/gateway-0-0/config.toml"), &template))
-	template.DiskBudgetMiB, template.Archive = 512, config.Archive{Identity: "identity.txt", Copies: []config.ArchiveCopy{
+	template.Archive = config.Archive{Identity: "identity.txt", Copies: []config.ArchiveCopy{
 		{Directory: "../store"}, {Endpoint: "https://s3.example.org", Bucket: "history", Credentials: "s3.toml"},
 	}}
 	require.NoError(t, configfile.EncodeFile(user.joinPath("net/gateway-0-0/template.toml"), &template))
@@ -25,5 +25,4 @@ func TestTemplateSuppliesTheArchiveAndNamesItsSecretFiles(t *testing.T) {
 	require.NoError(t, configfile.DecodeFile(user.joinPath("added/config.toml"), &created))
 	template.Archive.Copies[0].Directory = user.joinPath("net/store")
 	require.Equal(t, template.Archive, created.Archive)
-	require.Equal(t, template.DiskBudgetMiB, created.DiskBudgetMiB)
 }

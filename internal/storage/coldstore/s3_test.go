@@ -22,8 +22,8 @@ import (
 	"github.com/nalora/nalora/internal/testnet/devnet"
 )
 
-// startSeaweedFS starts a server on loopback, and returns its bucket.
-func startSeaweedFS(t *testing.T) (_ objectstore.BucketConfig, stopServer func()) {
+// startSeaweedFS starts a server on loopback.
+func startSeaweedFS(t *testing.T) (createBucket func() objectstore.BucketConfig, stopServer func()) {
 	const identities = `{"identities": [{"name": "test", "credentials": [{"accessKey": "id", "secretKey": "secret"}],
 		"actions": ["Admin"]}]}`
 	directory, ports := t.TempDir(), new(devnet.Network)
@@ -57,14 +57,32 @@ func startSeaweedFS(t *testing.T) (_ objectstore.BucketConfig, stopServer func()
 		Creds: credentials.NewStaticV4("id", "secret", ""), Region: config.Region,
 	})
 	require.NoError(t, err)
-	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
-		require.NoError(attempt, client.MakeBucket(ctx, config.Name, minio.MakeBucketOptions{}))
-	}, time.Minute, 100*time.Millisecond)
-	return config, stopServer
+	return func() objectstore.BucketConfig {
+		config.Name += "1"
+		require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+			require.NoError(attempt, client.MakeBucket(ctx, config.Name, minio.MakeBucketOptions{}))
+		}, time.Minute, 100*time.Millisecond)
+		return config
+	}, stopServer
+}
+
+func TestExternalHistorySurvivesASequenceOfFaultsOfSeaweedFS(t *testing.T) {
+	t.Parallel()
+	createBucket, _ := startSeaweedFS(t)
+	runFaultSequence(t, 0, RequiredCopies, func() objectstore.Store {
+		bucket, err := objectstore.NewBucket(createBucket())
+		require.NoError(t, err)
+		require.EventuallyWithT(t, func(attempt *assert.CollectT) { // A new server delays writes for 15 s.
+			require.NoError(attempt, bucket.Put(t.Context(), "first", make([]byte, 1<<16)))
+		}, time.Minute, pollInterval)
+		return newSlowStore(bucket, 5*time.Millisecond)
+	})
 }
 
 func TestExternalSeaweedFSHoldsACopy(t *testing.T) {
-	config, stopServer := startSeaweedFS(t)
+	t.Parallel()
+	createBucket, stopServer := startSeaweedFS(t)
+	config := createBucket()
 	bucket, err := objectstore.NewBucket(config)
 	require.NoError(t, err)
 	identity, err := age.GenerateHybridIdentity()

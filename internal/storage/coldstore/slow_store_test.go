@@ -18,6 +18,12 @@ type slowStore struct {
 	delay atomic.Int64
 }
 
+func newSlowStore(store objectstore.Store, delay time.Duration) *slowStore {
+	slow := &slowStore{Store: store}
+	slow.delay.Store(int64(delay))
+	return slow
+}
+
 func (s *slowStore) waitForDelay() { time.Sleep(time.Duration(s.delay.Load())) }
 
 func (s *slowStore) Put(ctx context.Context, name string, data []byte) error {
@@ -47,13 +53,17 @@ func (s *slowStore) ListChildren(ctx context.Context, prefix string, visit func(
 
 const blockedDelay = 1000 * time.Hour
 
-// runWithSlowStores runs test on a simulated clock, with copyCount stores that have no delay yet.
-func runWithSlowStores(t *testing.T, copyCount int, test func(t *testing.T, f *fixture, stores []*slowStore)) {
+func runOnSimulatedClock(t *testing.T, test func(t *testing.T)) {
 	t.Parallel()
 	// The shared codecs create their channels at their first use, which must be outside of any synctest bubble.
 	_, err := getDecoder().DecodeAll(getEncoder().EncodeAll([]byte{0}, nil), make([]byte, 0, 1))
 	require.NoError(t, err)
-	synctest.Test(t, func(t *testing.T) {
+	synctest.Test(t, test)
+}
+
+// runWithSlowStores runs test on a simulated clock, with copyCount stores that have no delay yet.
+func runWithSlowStores(t *testing.T, copyCount int, test func(t *testing.T, f *fixture, stores []*slowStore)) {
+	runOnSimulatedClock(t, func(t *testing.T) {
 		var config Config
 		stores := make([]*slowStore, copyCount)
 		for index := range stores {

@@ -58,11 +58,7 @@ func (t *Template) InitializeNode(directory string, settings *config.Node, owner
 
 // copyArchive expects a secret file that is beside the template to be beside the new configuration.
 func (t *Template) copyArchive(settings *config.Node) {
-	if len(t.settings.Archive.Copies) == 0 {
-		return
-	}
 	settings.Archive.Identity, settings.Archive.Copies = t.settings.Archive.Identity, slices.Clone(t.settings.Archive.Copies)
-	settings.DiskBudgetMiB = t.settings.DiskBudgetMiB
 	for _, path := range settings.Archive.ListSecretPaths() {
 		if relativePath, err := filepath.Rel(t.directory, *path); err == nil && filepath.IsLocal(relativePath) {
 			*path = relativePath
