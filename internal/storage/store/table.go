@@ -69,7 +69,7 @@ func (t *Table) Get(index uint64) (Row, error) {
 	if err == nil {
 		stored, err = t.readRow(fileIndex, index)
 	}
-	if fileIndex > 0 && stored == [storedRowBytes]byte{} && (err == nil || errors.Is(err, io.EOF)) { // The row is older than the replacement.
+	if fileIndex > 0 && stored == [storedRowBytes]byte{} && (err == nil || errors.Is(err, io.EOF)) { // It precedes the replacement.
 		stored, err = t.readRow(0, index)
 	}
 	if err != nil && !IsUnreadable(err) && !errors.Is(err, fs.ErrNotExist) {
