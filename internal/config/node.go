@@ -24,7 +24,8 @@ const (
 	DefaultAPIListen   = "127.0.0.1:7402"
 )
 
-const minRetentionDays, maxRetentionDays = 2, 36500
+// MinRetentionDays and maxRetentionDays bound Node.RetentionDays.
+const MinRetentionDays, maxRetentionDays = 2, 36500
 
 // NamePattern matches the names of nodes. They are safe as directory names.
 var NamePattern = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9_-]{0,62}$`)
@@ -135,8 +136,8 @@ func (n *Node) Validate() error {
 	checkKeyError("advertise", CheckDialAddress(n.Advertise))
 	checkKeyError("admin_listen", checkListenAddress(n.AdminListen))
 	checkKeyError("api_listen", checkListenAddress(n.APIListen))
-	checkKey(n.RetentionDays == 0 || (n.RetentionDays >= minRetentionDays && n.RetentionDays <= maxRetentionDays), "retention_days",
-		"is %d, expected 0 or %d to %d", n.RetentionDays, minRetentionDays, maxRetentionDays)
+	checkKey(n.RetentionDays == 0 || (n.RetentionDays >= MinRetentionDays && n.RetentionDays <= maxRetentionDays), "retention_days",
+		"is %d, expected 0 or %d to %d", n.RetentionDays, MinRetentionDays, maxRetentionDays)
 	checkKey(n.RetentionDays == 0 || len(n.Archive.Copies) == 0, "retention_days",
 		"must be 0 with an archive, because it would delete blocks that the archive lacks")
 	isBudgetSufficient := n.DiskBudgetMiB >= MinDiskBudgetMiB || (n.DiskBudgetMiB > 0 && n.Testing.ArchiveSegmentMillis > 0)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/chaintest"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/internal/core/peer/peertest"
@@ -112,5 +114,40 @@ func TestPowerLossLeavesNoBlockWithoutItsReceipts(t *testing.T) {
 			require.Equal(t, result.Receipts[0], *match.Receipt)
 		}
 		require.NoError(t, restarted.close())
+	}
+}
+
+func TestReceiptsOfARemovedArchiveHaveNotExpired(t *testing.T) {
+	const longRetention = 100 * 365 * 24 * time.Hour
+	for name, test := range map[string]struct {
+		archiveStart   uint64
+		age, retention time.Duration
+		isExpired      bool
+	}{
+		"an archive":                       {archiveStart: 1, age: 2 * minRetention},
+		"an archive of version 3":          {age: time.Hour},
+		"an archive, and now a retention":  {archiveStart: 1, age: time.Hour, retention: longRetention},
+		"an archive, and then a retention": {archiveStart: 1, age: 2 * minRetention, retention: minRetention, isExpired: true},
+		"a retention that was removed":     {age: 2 * minRetention, isExpired: true},
+	} {
+		network := ledgertest.NewNetwork(ledgertest.Options{})
+		source := network.NewChain(t, 0)
+		for range 8 {
+			source.AppendTransactions()
+		}
+		node := chaintest.NewNode(t, source, chain.Config{Retention: time.Microsecond, Limits: chain.Limits{CheckpointBlocks: 2}})
+		node.AdvanceToTip()
+		require.NoError(t, errors.Join(node.SaveArchiveStart(chain.ArchivedReceipts, test.archiveStart), node.Close()))
+		node.Config.Retention = test.retention
+		reopened, err := openStorage(node.Config, receiptstore.Config{}, nil)
+		require.NoError(t, err)
+		for _, result := range source.Results[reopened.chain.GetFirstHeight():] {
+			follower.StoreReceipts(reopened.receipts, result)
+		}
+		reopened.expiryLimit.height = computeExpiryLimit(network.Genesis.Time.Time().Add(test.age), reopened.chain, test.retention)
+		reopened.expiryLimit.firstHeight, reopened.expiryLimit.validUntil = reopened.chain.GetFirstHeight(), time.Now().Add(time.Hour)
+		_, err = reopened.receipts.NewReader(8).FindByID(protocol.Hash{1})
+		require.ErrorIs(t, err, receiptstore.ErrIncomplete, name)
+		require.Equal(t, test.isExpired, errors.Is(err, receiptstore.ErrExpired), name)
 	}
 }

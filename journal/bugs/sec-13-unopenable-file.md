@@ -12,6 +12,8 @@ A tail that the device cannot read is reported as damage.
 **Second fix.** The writes of a table or an outbox segment that cannot be opened go to a file with the suffix `.replacement`, and the repair fills that. A table still reads its older rows from the original, so a transient
 error loses none. `TestUnopenableTableIsReplacedAndKeepsItsOlderRows` and `TestRecordsOfAnUnopenableSegmentCanBeRewritten` show both.
 
+An independent test of the first fix also failed `lstat`, which the measurement of the disk budget did not tolerate. It now skips such a file: `TestUnreadableInodeIsSkipped`.
+
 **Still open.** A replacement that cannot be opened is not replaced again. A vote log or index whose damaged file cannot be deleted either still prevents the start.
 
 **Cost.** A transient `EIO` at a start now discards the vote log, so the validator recovers as with an empty one.

@@ -81,6 +81,14 @@ func (s *Store) NewReaderAfter(searchedHeight, height uint64) *Reader {
 // HasColdStore reports whether NewColdReader may be called.
 func (s *Store) HasColdStore() bool { return s.config.NewColdReader != nil }
 
+// limitExpiredHeight returns the height below which the receipts have expired, given that those below firstHeight are deleted.
+func (s *Store) limitExpiredHeight(firstHeight uint64) uint64 {
+	if s.config.LimitExpiredHeight == nil {
+		return firstHeight
+	}
+	return min(firstHeight, s.config.LimitExpiredHeight())
+}
+
 // isHistoryArchived reports whether the cold store has every receipt that may be deleted, and those that a retention deleted before.
 func (s *Store) isHistoryArchived() bool {
 	return s.config.FindUnarchivedHeight != nil && s.config.GetFirstHeight() <= s.config.FindUnarchivedHeight()
@@ -216,7 +224,8 @@ func newExpiredBlockError(height uint64) error {
 // ProveHeader is chain.Chain.ProveHeader, but can take a deleted header from the cold store.
 func (r *Reader) ProveHeader(source *chain.Chain, height uint64, under *protocol.CertifiedHeader) (protocol.HeaderProof, error) {
 	proof, err := source.ProveHeader(height, under)
-	if err != nil && !r.store.HasColdStore() && height < source.GetFirstHeight() { // The chain applies the retention before the store.
+	// The chain applies the retention before the store.
+	if err != nil && !r.store.HasColdStore() && height < r.store.limitExpiredHeight(source.GetFirstHeight()) {
 		return proof, newExpiredBlockError(height)
 	}
 	if r.cold == nil || !errors.Is(err, chain.ErrUnavailable) {

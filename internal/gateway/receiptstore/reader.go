@@ -111,7 +111,7 @@ func (r *Reader) explainMiss(minHeight uint64) error {
 	if r.store.HasColdStore() { // Only what a retention had deleted before has expired.
 		firstKept = r.coldHeights.Begin
 	} else if getFirstHeight := r.store.config.GetFirstHeight; getFirstHeight != nil {
-		firstKept = max(firstKept, getFirstHeight())
+		firstKept = r.store.limitExpiredHeight(max(firstKept, getFirstHeight()))
 	}
 	if missingHeight = findMissing(max(minHeight, firstKept)); missingHeight > r.height {
 		return fmt.Errorf("%w: it keeps the heights from %d on", ErrExpired, firstKept)

@@ -50,6 +50,8 @@ type Config struct {
 	Budget store.Budget
 	// GetFirstHeight, if set, returns the lowest height to keep. Sync calls it, and deletes older receipts.
 	GetFirstHeight func() uint64
+	// LimitExpiredHeight, if set, returns the height from which a deleted receipt has not expired, because a former cold store has it.
+	LimitExpiredHeight func() uint64
 	// NewColdReader, if set, reads the receipts below GetFirstHeight.
 	NewColdReader func(ctx context.Context, height uint64) *coldstore.Reader
 	// FindUnarchivedHeight, if set, returns the lowest height whose receipts the cold store lacks. Anchors and payment keys are deleted

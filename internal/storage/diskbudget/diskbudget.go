@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/nalora/nalora/internal/storage/store"
 )
 
 const (
@@ -151,17 +153,21 @@ func (m *Monitor) measureUsage(now time.Time) error {
 	return nil
 }
 
-// MeasureDirectory returns the total size of the files under directory. It skips those that are deleted meanwhile, and those of
-// other users, such as lost+found.
+// MeasureDirectory returns the total size of the files under directory. It skips those that are deleted meanwhile, those with a
+// damaged inode, and those of other users, such as lost+found.
 func MeasureDirectory(directory string) (byteCount uint64, err error) {
-	err = fs.WalkDir(os.DirFS(directory), ".", func(_ string, entry fs.DirEntry, err error) error {
+	return measureFiles(os.DirFS(directory))
+}
+
+func measureFiles(files fs.FS) (byteCount uint64, err error) {
+	err = fs.WalkDir(files, ".", func(_ string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			var information fs.FileInfo
 			if information, err = entry.Info(); err == nil {
 				byteCount += uint64(information.Size())
 			}
 		}
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || store.IsUnreadable(err) {
 			return nil
 		}
 		return err

@@ -1,9 +1,12 @@
 package diskbudget
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -57,4 +60,23 @@ func TestRecordedWritesCountUntilAMeasurementIncludesThem(t *testing.T) {
 	monitor.RecordWrite(10)
 	require.NoError(t, monitor.measureUsage(start.Add(minPause+writeDelay)))
 	requireRoom(740)
+}
+
+// damagedEntry is a file whose inode is unreadable.
+type damagedEntry struct{ fs.DirEntry }
+
+func (damagedEntry) Info() (fs.FileInfo, error) { return nil, syscall.EIO }
+
+type damagedFS struct{ fstest.MapFS }
+
+func (d damagedFS) ReadDir(name string) ([]fs.DirEntry, error) {
+	entries, err := d.MapFS.ReadDir(name)
+	entries[0] = damagedEntry{entries[0]}
+	return entries, err
+}
+
+func TestUnreadableInodeIsSkipped(t *testing.T) {
+	byteCount, err := measureFiles(damagedFS{fstest.MapFS{"damaged": {Data: make([]byte, 5)}, "intact": {Data: make([]byte, 3)}}})
+	require.NoError(t, err)
+	require.EqualValues(t, 3, byteCount)
 }
