@@ -39,7 +39,9 @@ func (s *terminal) startArchivedNetwork(budgetMiB int, segmentMillis uint32) *ar
 	return n
 }
 
-func (n *archivedNetwork) getConfigPath(name string) string { return n.user.joinPath("net", name, "config.toml") }
+func (n *archivedNetwork) getConfigPath(name string) string {
+	return n.user.joinPath("net", name, "config.toml")
+}
 
 func (n *archivedNetwork) editConfig(name string, edit func(*config.Node)) {
 	var settings config.Node
