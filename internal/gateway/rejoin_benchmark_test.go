@@ -24,7 +24,7 @@ import (
 // encodeClientHello returns the first message of a peer's TLS handshake, with the forged ticket of a committee member.
 func (n *processNetwork) encodeClientHello() string {
 	member := n.Spec.DeriveKeys(devnet.ValidatorID{Slot: 3}).Node
-	ticket := fmt.Sprintf("%s%x", member.PublicKey(), member.Sign([]byte("another statement")))
+	ticket := fmt.Sprintf("%s%016x%x", member.PublicKey(), 1, member.Sign([]byte("another statement")))
 	clientEnd, serverEnd := net.Pipe()
 	defer serverEnd.Close()
 	go func() {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/api/single"
@@ -16,6 +17,9 @@ import (
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
+
+// maxBlockInterval exceeds the interval between the blocks of an idle shard.
+const maxBlockInterval = 2 * time.Second
 
 func (s *Service) registerSingleHandlers(mux *http.ServeMux) {
 	mux.Handle("POST "+single.TransferPath, newSingleHandler(s, single.TransferPath, s.serveTransfer))
@@ -149,6 +153,12 @@ func (s *Service) serveCredits(
 			return err
 		}
 		credits[index] = subscription.Credit(query)
+	}
+	// Anyone can wait for a credit that never comes. Only a shard that makes no blocks has thousands of real waits.
+	if time.Since(s.config.Follower.GetView().ArrivedAt) < maxBlockInterval {
+		if err := httplimit.ChargeCreditWait(ctx); err != nil {
+			return err
+		}
 	}
 	var reply *replyStream
 	reply = s.newCreditStream(ctx, credits, func(refusals []*api.Refusal, results []*api.ProvenReceipts) (err error) {

@@ -2,11 +2,14 @@ package service
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httptrace"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -230,4 +233,39 @@ func TestHeldRequestGetsTheChainAndItsTurnIfItsEpochHasClosed(t *testing.T) {
 		require.Nil(t, message.Resumption)
 		require.EqualValues(t, index+1, f.verifyReceipts(message.Receipt)[0].Nonce)
 	}
+}
+
+func TestRunningShardBoundsTheRequestsThatWaitForCredits(t *testing.T) {
+	const requestCount = 3000
+	f := newFixture(t)
+	body := codec.Encode(&single.CreditsRequest{Queries: []single.CreditQuery{{Source: 1, OutboxIndex: 1 << 40}}})
+	ctx, cancel := context.WithCancel(f.ctx)
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	defer cancel()
+	var refusedCount atomic.Int64
+	for index := range requestCount {
+		if index%50 == 0 {
+			f.commitTransactions()
+		}
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, f.url+single.CreditsPath, bytes.NewReader(body))
+		require.NoError(t, err)
+		sent := make(chan struct{})
+		markSent := sync.OnceFunc(func() { close(sent) })
+		trace := &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { markSent() }}
+		requests.Go(func() {
+			defer markSent()
+			response, err := f.httpClient.Do(request.WithContext(httptrace.WithClientTrace(ctx, trace)))
+			if err != nil {
+				return
+			}
+			defer func() { _ = response.Body.Close() }()
+			message, err := single.ReadMessage(response.Body)
+			if err == nil && message.Refusal.CodeNumber == uint64(api.RefusalCode_REFUSAL_CODE_OVERLOADED) {
+				refusedCount.Add(1)
+			}
+		})
+		<-sent
+	}
+	require.Eventually(t, func() bool { return refusedCount.Load() > 0 }, singleLifetime, time.Millisecond)
 }

@@ -2,12 +2,14 @@ package transport
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/hex"
 	"errors"
 	"maps"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,9 +24,15 @@ import (
 )
 
 var (
-	tagTicket         = codec.Tag{Domain: "HT", Version: 1}
+	tagTicket         = codec.Tag{Domain: "HT", Version: 2}
 	errHandshakeLimit = errors.New("too many handshakes")
 )
+
+// ticket is the signed content of a ticket.
+type ticket struct {
+	dialer peer.ID
+	nonce  [8]byte
+}
 
 // admission decides which inbound connections get a key exchange. One that has sent no ClientHello takes nothing from it.
 type admission struct {
@@ -32,6 +40,7 @@ type admission struct {
 	ticketLimiter  *rate.Limiter
 	ticketQueue    *fairshare.Queue                 // It shares ticketLimiter between addresses.
 	peerAddresses  *lru.Cache[netip.Addr, struct{}] // Of the newest links of known peers.
+	usedTickets    *lru.Cache[ticket, struct{}]     // A ticket travels in clear, so an eavesdropper can repeat it.
 
 	mutex         sync.Mutex
 	knownLimiters map[peer.ID]*rate.Limiter
@@ -40,7 +49,9 @@ type admission struct {
 
 func newAdmission() admission {
 	peerAddresses, _ := lru.New[netip.Addr, struct{}](maxPeerAddresses) // It fails only for a size below 1.
+	usedTickets, _ := lru.New[ticket, struct{}](maxUsedTickets)
 	return admission{
+		usedTickets:    usedTickets,
 		peerAddresses:  peerAddresses,
 		unknownLimiter: rate.NewLimiter(unknownHandshakesPerSecond, handshakeBurst),
 		ticketLimiter:  rate.NewLimiter(ticketsPerSecond, ticketBurst),
@@ -49,31 +60,38 @@ func newAdmission() admission {
 	}
 }
 
-func (t *Transport) encodeTicketStatement(acceptor peer.ID) []byte {
+func (t *Transport) encodeTicketStatement(acceptor peer.ID, content ticket) []byte {
 	var c codec.Codec
 	c.Tag(tagTicket)
 	t.config.Network.Code(&c)
 	acceptor.Code(&c)
+	c.Fixed(content.nonce[:])
 	return c.Buffer()
 }
 
 // createTicket returns an ALPN name that shows acceptor, before the key exchange, whose allowance to charge. It holds
-// this node's key and its signature of acceptor's. It authenticates nothing: TLS still does.
+// this node's key, a nonce, and its signature of acceptor's key and the nonce. It authenticates nothing: TLS still does.
 func (t *Transport) createTicket(acceptor peer.ID) string {
-	signed := t.config.Key.Sign(t.encodeTicketStatement(acceptor))
-	return hex.EncodeToString(t.self[:]) + hex.EncodeToString(signed[:])
+	content := ticket{dialer: t.self}
+	_, _ = rand.Read(content.nonce[:]) // It never fails.
+	signed := t.config.Key.Sign(t.encodeTicketStatement(acceptor, content))
+	return hex.EncodeToString(slices.Concat(t.self[:], content.nonce[:], signed[:]))
 }
 
-// verifyTicket returns the known peer whose ticket is the second of protocols, if any.
-func (t *Transport) verifyTicket(protocols []string) (id peer.ID, isValid bool) {
-	const keyLength = 2 * len(id)
-	var signed protocol.Signature
-	if len(protocols) < 2 || len(protocols[1]) < keyLength {
-		return id, false
+// verifyTicket returns the ticket in the second of protocols, if a known peer has signed it.
+func (t *Transport) verifyTicket(protocols []string) (content ticket, isValid bool) {
+	if len(protocols) < 2 {
+		return content, false
 	}
-	ticket := []byte(protocols[1])
-	isWellFormed := id.UnmarshalText(ticket[:keyLength]) == nil && signed.UnmarshalText(ticket[keyLength:]) == nil
-	return id, isWellFormed && t.getRoute(id).IsKnown && id.Verify(t.encodeTicketStatement(t.self), &signed)
+	var signed protocol.Signature
+	decoded, err := hex.DecodeString(protocols[1])
+	if err != nil || len(decoded) != len(content.dialer)+len(content.nonce)+len(signed) {
+		return content, false
+	}
+	for _, field := range [][]byte{content.dialer[:], content.nonce[:], signed[:]} {
+		decoded = decoded[copy(field, decoded):]
+	}
+	return content, t.getRoute(content.dialer).IsKnown && content.dialer.Verify(t.encodeTicketStatement(t.self, content), &signed)
 }
 
 // waitForTicketCheck bounds the CPU time of forged tickets. An address that has sent few precedes those that flood,
@@ -142,8 +160,12 @@ func (t *Transport) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, err
 	if err := t.admission.waitForTicketCheck(hello.Context(), address); err != nil {
 		return nil, err
 	}
-	if id, isValid := t.verifyTicket(hello.SupportedProtos); isValid {
-		return nil, t.admission.admitKnownPeer(id)
+	if content, isValid := t.verifyTicket(hello.SupportedProtos); isValid && !t.admission.usedTickets.Contains(content) {
+		err := t.admission.admitKnownPeer(content.dialer)
+		if err == nil { // Only these count, so a known peer displaces the tickets of others no faster than its allowance.
+			t.admission.usedTickets.Add(content, struct{}{})
+		}
+		return nil, err
 	}
 	return nil, t.admission.admitUnknownPeer(hello.Context(), address)
 }

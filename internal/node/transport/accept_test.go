@@ -73,6 +73,17 @@ func TestUnfinishedHandshakesUseUpOnlyTheAllowanceOfTheirSource(t *testing.T) {
 	require.NoError(t, member.dialPeer(channelKey{acceptor.self, classControl}, acceptor.GetAddress()))
 }
 
+func TestReplayedTicketDoesNotUseUpTheAllowanceOfItsOwner(t *testing.T) {
+	member, acceptor := startPair(t)
+	overheard := member.createTicket(acceptor.self)
+	for range 2 * handshakeBurst {
+		isKeyExchangeStarted(t, sendClientHello(t, acceptor, overheard))
+	}
+	acceptor.admission.mutex.Lock()
+	defer acceptor.admission.mutex.Unlock()
+	require.Greater(t, acceptor.admission.knownLimiters[member.self].Tokens(), float64(handshakeBurst/2))
+}
+
 func TestForgedTicketsTakeABoundedRateAndDelayNoOtherAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const addressCount, duration = 1000, 10 * time.Second

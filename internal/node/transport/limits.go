@@ -13,6 +13,7 @@ const (
 	// maxPendingHandshakes is the number of later connections after which an unfinished handshake is closed.
 	maxPendingHandshakes = 4096
 	maxPeerAddresses     = 4096
+	maxUsedTickets       = 4096
 	maxAddressHandshakes = 16 // Of unknown peers, after their ClientHello.
 
 	// A key exchange costs up to 1 ms of a core.
