@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"time"
 
@@ -62,6 +63,7 @@ type singleTransfer struct {
 	ctx    context.Context // Ends with the result.
 	events chan singleEvent
 
+	sentStage     stage // From this stage on, the gateway may hold the request.
 	startedAt     time.Time
 	stall         stallState
 	gatewaySet    *gatewaySet
@@ -86,7 +88,11 @@ func (c *Client) startSingle(pending *transfer) bool {
 	c.singles = append(c.singles, pending)
 	c.workers.Go(func() {
 		ctx, cancel := context.WithCancel(c.ctx)
-		result := (&singleTransfer{transfer: pending, client: c, ctx: ctx, events: make(chan singleEvent)}).awaitResult()
+		pursued := &singleTransfer{transfer: pending, client: c, ctx: ctx, events: make(chan singleEvent), sentStage: stageWaiting}
+		if runtime.GOOS == "js" { // fetch shows no stages.
+			pursued.sentStage = stageConnecting
+		}
+		result := pursued.awaitResult()
 		cancel()
 		c.removeSingle(pending)
 		c.finishTransfer(pending, result)
@@ -199,7 +205,7 @@ func (s *singleTransfer) scheduleHedge(now time.Time, attempt *singleAttempt, re
 	roundTripTime := findShortestRoundTrip(s.gateways)
 	delay := (hedgeDelays[reached] + hedgeRoundTrips*roundTripTime) << min(max(0, s.hedgeCount-1), maxDoublings)
 	attempt.stage, attempt.hedgeAt = reached, now.Add(min(delay, maxHedgeDelay))
-	if reached >= stageWaiting && attempt.overdueAt.IsZero() {
+	if reached >= s.sentStage && attempt.overdueAt.IsZero() {
 		attempt.overdueAt = now.Add(overdueDelay + hedgeRoundTrips*roundTripTime)
 		s.closeOverdueAttempts(now)
 	}

@@ -46,3 +46,14 @@ func TestDelayAfterARefusedHandshakeDoublesUpToItsBound(t *testing.T) {
 		}
 	}
 }
+
+func TestPlatformWithoutStagesKeepsOnlyItsOldestAndNewestOverdueAttempt(t *testing.T) {
+	pursued, now := &singleTransfer{transfer: &transfer{}, sentStage: stageConnecting}, time.Now()
+	for range 5 {
+		pursued.newest = &singleAttempt{cancel: func(error) {}}
+		pursued.attempts = append(pursued.attempts, pursued.newest)
+		pursued.scheduleHedge(now, pursued.newest, stageConnecting)
+		now = now.Add(overdueDelay + time.Second)
+	}
+	require.Len(t, pursued.attempts, 2)
+}
