@@ -87,6 +87,9 @@ func (s *shardState) recordPage(gateway *Gateway, proved *page) {
 			return
 		}
 	}
+	if !s.isProvedClosed(proved.document.Epoch - 1) {
+		s.catchUpStepCount.Add(1)
+	}
 	if previous := s.provedPages[gateway]; previous == nil || previous.document.Epoch <= proved.document.Epoch {
 		s.provedPages[gateway] = proved
 	}

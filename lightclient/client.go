@@ -21,6 +21,9 @@ const (
 	DefaultQueryTimeout = 30 * time.Second
 )
 
+// maxQueryRounds bounds the repetitions of runWithQueryTimeout, because with short epochs a catch-up always advances.
+const maxQueryRounds = 4
+
 // NoWitnesses is the value of Config.Witnesses that accepts a new epoch from a single gateway.
 const NoWitnesses = -1
 
@@ -35,10 +38,12 @@ type Config struct {
 	Witnesses    int
 	MaxHeaderAge time.Duration    // A balance under an older header is stale.
 	HedgeDelay   time.Duration    // A query asks one more gateway after this time without a response.
-	QueryTimeout time.Duration    // Bounds one query with its retries.
+	QueryTimeout time.Duration    // Bounds one query with its retries. It starts again if a slow catch-up has advanced.
 	Now          func() time.Time // The default is time.Now.
 	// CheckClock, if not nil, returns an error if Now seems wrong. A failed query includes it. It decides nothing.
 	CheckClock func() error
+	// GetRoundTripTime, if not nil, returns the longest recent round trip to any gateway. It only postpones a search for gateways.
+	GetRoundTripTime func() time.Duration
 	// Discovery, if not nil, keeps the gateways current.
 	Discovery Discovery
 }
@@ -68,6 +73,9 @@ func New(config Config) (*Client, error) {
 	}
 	if config.Now == nil {
 		config.Now = time.Now
+	}
+	if config.GetRoundTripTime == nil {
+		config.GetRoundTripTime = func() time.Duration { return 0 }
 	}
 	if config.CheckClock == nil {
 		config.CheckClock = func() error { return nil }
@@ -123,8 +131,29 @@ func Query[T any](
 	if err != nil {
 		return result, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.config.QueryTimeout)
-	defer cancel()
+	return runWithQueryTimeout(ctx, state, func(ctx context.Context) (T, error) { return runQuery(ctx, state, sendRequest) })
+}
+
+// runWithQueryTimeout calls query with Config.QueryTimeout. It repeats a query that has failed after a slow catch-up, for as long as
+// that catch-up advances: the query's time went into work that the next one need not repeat.
+func runWithQueryTimeout[T any](ctx context.Context, s *shardState, query func(context.Context) (T, error)) (T, error) {
+	for round := 1; ; round++ {
+		startedAt, stepCount := time.Now(), s.catchUpStepCount.Load()
+		queryCtx, cancel := context.WithTimeout(ctx, s.config.QueryTimeout)
+		result, err := query(queryCtx)
+		cancel()
+		_, isLocal := errors.AsType[*StoreError](err)
+		if err == nil || isLocal || ctx.Err() != nil || s.checkHalted() != nil || round == maxQueryRounds ||
+			time.Since(startedAt) < witnessTimeout || s.catchUpStepCount.Load() == stepCount {
+			return result, err
+		}
+	}
+}
+
+func runQuery[T any](
+	ctx context.Context, state *shardState, sendRequest func(context.Context, *Gateway) (T, error),
+) (result T, err error) {
+	c, shard := state.client, state.id
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	plan := failover.Plan[*Gateway, T]{
@@ -138,7 +167,7 @@ func Query[T any](
 		},
 		IsProgressing: func() bool { return c.IsAwaitingWitnesses(shard) },
 	}
-	defer time.AfterFunc(SearchDelay, func() { c.config.Discovery.SearchGateways(ctx) }).Stop()
+	defer time.AfterFunc(SearchDelay, func() { state.searchUnlessProgressing(ctx) }).Stop()
 	result, err = failover.RetryTransient(ctx, func() (result T, err error) {
 		if err := state.checkHalted(); err != nil {
 			return result, err

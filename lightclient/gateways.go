@@ -6,11 +6,15 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/protocol"
 )
 
 // SearchDelay is the time without a result after which a request has Discovery search for other gateways.
 const SearchDelay = 3 * time.Second
+
+// wakeRoundTrips covers TCP, TLS and the requests for an account and its chain, and the same again for the witnesses.
+const wakeRoundTrips = 8
 
 var errGatewaysReplaced = errors.New("the gateway list was replaced")
 
@@ -26,6 +30,20 @@ type noDiscovery struct{}
 
 func (noDiscovery) SearchGateways(context.Context)         {}
 func (noDiscovery) AwaitAnnouncedGateways(context.Context) {}
+
+// searchUnlessProgressing searches for gateways once a query has waited for SearchDelay. The search costs each of a crowd of waking
+// wallets three more connections, so it waits for up to witnessTimeout while witnesses are being asked or slow round trips explain
+// the wait. Those also show that this process lacks CPU time.
+func (s *shardState) searchUnlessProgressing(ctx context.Context) {
+	for waited := SearchDelay; ctx.Err() == nil; waited += SearchDelay {
+		isExplained := s.unconfirmedPageCount.Load() > 0 || waited < wakeRoundTrips*s.config.GetRoundTripTime()
+		if !isExplained || waited > witnessTimeout {
+			s.config.Discovery.SearchGateways(ctx)
+			return
+		}
+		failover.Sleep(ctx, SearchDelay)
+	}
+}
 
 // gatewaySet is an immutable set of sources and witnesses.
 type gatewaySet struct {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
+	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/internal/testnet/clienttest"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
@@ -51,4 +52,53 @@ func TestReceiptOutlastsAnOverloadedWitnessAndKeepsItsProgress(t *testing.T) {
 		require.Equal(t, []int64{1, 1}, []int64{source.chainCount.Load(), idle.requestCount.Load()})
 		require.Less(t, busy.requestCount.Load(), int64(60))
 	})
+}
+
+// slowWitness responds to no request for a closing hash before availableAt.
+type slowWitness struct {
+	lightclient.Provider
+	availableAt time.Time
+}
+
+func (w *slowWitness) FetchClosingHash(ctx context.Context, shard protocol.ShardID, epoch uint64) (protocol.Hash, error) {
+	if !failover.Sleep(ctx, time.Until(w.availableAt)) {
+		return protocol.Hash{}, ctx.Err()
+	}
+	return w.Provider.FetchClosingHash(ctx, shard, epoch)
+}
+
+func TestQueryOutlastsItsTimeoutsWhileItsCatchUpAdvances(t *testing.T) {
+	runAfterSleep(t, func(t *testing.T, f *fixture) {
+		var providers []lightclient.Provider
+		for range 3 {
+			providers = append(providers, &mockProvider{
+				Provider: &slowWitness{f.shards[0], time.Now().Add(35 * time.Second)}, roundTrip: 9 * time.Second,
+			})
+		}
+		header, err := f.newClient(t, newGateways(0, providers...)).GetHeader(t.Context(), 0)
+		require.NoError(t, err)
+		require.Equal(t, f.getTip(), header)
+	})
+}
+
+type searchCounter struct{ atomic.Int64 }
+
+func (c *searchCounter) SearchGateways(context.Context)       { c.Add(1) }
+func (*searchCounter) AwaitAnnouncedGateways(context.Context) {}
+
+func TestSlowWitnessesAndSlowRoundTripsStartNoSearch(t *testing.T) {
+	for _, roundTrip := range []time.Duration{0, 2 * time.Second} {
+		runAfterSleep(t, func(t *testing.T, f *fixture) {
+			provider := &mockProvider{Provider: &slowWitness{f.shards[0], time.Now().Add(8 * time.Second)}, roundTrip: 2 * roundTrip}
+			var searches searchCounter
+			client, err := lightclient.New(lightclient.Config{
+				Genesis: f.network.Genesis, Gateways: newGateways(0, provider, provider, provider), Discovery: &searches,
+				Now: f.getTip().Time.Time, GetRoundTripTime: func() time.Duration { return roundTrip },
+			})
+			require.NoError(t, err)
+			_, err = client.GetBalance(t.Context(), f.newToken(f.owner))
+			require.NoError(t, err)
+			require.Zero(t, searches.Load())
+		})
+	}
 }

@@ -21,6 +21,8 @@ type shardState struct {
 	checkpoint atomic.Pointer[Checkpoint] // Replaced only under mutex.
 	// unconfirmedPageCount is the number of verified pages that wait for witnesses.
 	unconfirmedPageCount atomic.Int64
+	// catchUpStepCount grows with each new epoch that a gateway proves or a witness confirms, and each document that is trusted.
+	catchUpStepCount atomic.Int64
 	// reachedWitnesses holds each *Gateway that has responded during this catch-up. Every query asks them all, so a
 	// source gains nothing by failing until only gateways that collude with it are drawn, or by forking after a true page.
 	reachedWitnesses sync.Map
@@ -168,6 +170,7 @@ func (s *shardState) trustDocument(document *protocol.StakeDocument, closing *pr
 	if !isOverdue(document, s.config.Now()) {
 		s.reachedWitnesses.Clear()
 	}
+	s.catchUpStepCount.Add(1)
 	defer s.signalEpochChange()
 	return s.saveCheckpoint(&checkpoint)
 }

@@ -130,7 +130,10 @@ func (q *witnessQuery) gatherListedWitnesses(ctx context.Context, gateways []*Ga
 				return fmt.Errorf("operator %q is already counted", witness.Operator)
 			}
 			if hash != nil {
-				witness.confirmation.Store(&confirmation{q.shard.id, q.epoch, *hash})
+				confirmed := confirmation{q.shard.id, q.epoch, *hash}
+				if previous := witness.confirmation.Swap(&confirmed); previous == nil || *previous != confirmed {
+					q.shard.catchUpStepCount.Add(1)
+				}
 			}
 			operators = append(operators, witness.Operator)
 			return nil
