@@ -39,8 +39,8 @@ func TestPhonesWhoseHeldRequestsFailTogetherRetryAtDifferentTimes(t *testing.T) 
 
 func TestDelayAfterARefusedHandshakeDoublesUpToItsBound(t *testing.T) {
 	var backoff refusalBackoff
-	for _, factor := range []time.Duration{1, 2, 4, 8, 16, 16} {
-		minDelay, previousCount := factor*busyRetryDelay, backoff.count.Load()
+	for _, doublingCount := range []int{0, 1, 2, 3, 4, 4} {
+		minDelay, previousCount := busyRetryDelay<<doublingCount, backoff.count.Load()
 		for range 3 { // Concurrent requests.
 			require.InDelta(t, minDelay+minDelay/8, backoff.recordRefusal(previousCount), float64(minDelay/8))
 		}

@@ -129,12 +129,7 @@ func (q *witnessQuery) gatherListedWitnesses(ctx context.Context, gateways []*Ga
 			case slices.Contains(operators, witness.Operator):
 				return fmt.Errorf("operator %q is already counted", witness.Operator)
 			}
-			if hash != nil {
-				confirmed := confirmation{q.shard.id, q.epoch, *hash}
-				if previous := witness.confirmation.Swap(&confirmed); previous == nil || *previous != confirmed {
-					q.shard.catchUpStepCount.Add(1)
-				}
-			}
+			q.recordConfirmation(witness, hash)
 			operators = append(operators, witness.Operator)
 			return nil
 		},
@@ -152,6 +147,16 @@ func (q *witnessQuery) gatherListedWitnesses(ctx context.Context, gateways []*Ga
 		err = fmt.Errorf("%w: the end of epoch %d of shard %d: %w", ErrUnconfirmed, q.epoch, q.shard.id, err)
 	}
 	return cmp.Or(q.shard.checkHalted(), err)
+}
+
+func (q *witnessQuery) recordConfirmation(witness *Gateway, hash *protocol.Hash) {
+	if hash == nil { // An open epoch can close.
+		return
+	}
+	confirmed := confirmation{q.shard.id, q.epoch, *hash}
+	if previous := witness.confirmation.Swap(&confirmed); previous == nil || *previous != confirmed {
+		q.shard.catchUpStepCount.Add(1)
+	}
 }
 
 // listWitnesses returns the gateways of other operators than the source's in the order in which to ask them: the
