@@ -76,6 +76,9 @@ func (e *Engine) advanceRestart(now time.Time) {
 		if state.hasVoted && epoch.number == order.Epoch && epoch.view == order.View+1 {
 			e.log.setComplete(true)
 		}
+		if signer := &e.log.signer; signer.Epoch == order.Epoch && signer.View >= order.View {
+			e.config.IsCopied = false // The order may name a witness as lost.
+		}
 		*state = restartState{}
 		return
 	}
@@ -136,7 +139,8 @@ func (e *Engine) castRestartVote() {
 	}
 	e.config.Logger.Warn("signing the restart order", "epoch", order.Epoch, "view", order.View, "block", order.BlockHash)
 	e.restart.hasVoted, e.restart.err = true, errRestartAwaitsVotes
-	e.recovery.raiseFence(order.View) // The block may be final already, so nobody votes finalize in that view.
+	e.earlyMessages = earlyMessageBuffer{} // They are of an epoch that the order reverts.
+	e.recovery.raiseFence(order.View)      // The block may be final already, so nobody votes finalize in that view.
 	e.castVote(order.View, protocol.VoteNotarize, order.BlockView, order.BlockHash)
 }
 
@@ -151,9 +155,10 @@ func (e *Engine) IsAbandoned(vote *protocol.Vote) bool {
 	return e.belongsToEpoch(vote) && e.isAbandonedView(vote.View)
 }
 
-// isAbandonedView reports whether a certified restart order, or one that this process has signed, skips view.
+// isAbandonedView reports whether a certified restart order, or Config.Restart after this validator's signature, skips view.
 func (e *Engine) isAbandonedView(view uint64) bool {
-	if order := e.config.Restart; e.restart.hasVoted && order.Epoch == e.epoch.number && order.BlockView < view && view < order.View {
+	if order, signer := e.config.Restart, &e.log.signer; order != nil && order.Epoch == e.epoch.number && order.BlockView < view &&
+		view < order.View && signer.Epoch == order.Epoch && signer.View == order.View {
 		return true
 	}
 	if view >= e.epoch.notarizedView {

@@ -95,7 +95,7 @@ func (c *Checker) discardSlices(now time.Time, shard protocol.ShardID, order *ce
 	}
 	// A buffered header still proves a final block to the ceremony.
 	if buffered := c.config.GetBufferedHeader(shard); buffered != nil && (shard != order.Shard || buffered.Header.Epoch == order.Epoch) {
-		c.credited[shard] = pickHigher(c.credited[shard], new(*buffered))
+		c.discarded[shard] = pickHigher(c.discarded[shard], new(*buffered))
 	}
 	c.config.DiscardSlices(now, shard)
 }
@@ -132,6 +132,15 @@ func (r *orderRecord) isBypassedBy(last *protocol.CertifiedHeader) bool {
 	}
 	vote := &last.Certificate.Vote
 	return vote.Epoch == r.Epoch && vote.View < r.view && (vote.View > r.BlockView || last.Header.IsClosing())
+}
+
+// revokeCreditedOrders finds the orders of other shards that a credited header has bypassed. That needs no response of their members.
+func (c *Checker) revokeCreditedOrders() {
+	for _, record := range c.orders {
+		if newest := c.credited[record.Shard]; record.isBypassedBy(newest) && newest.Header.Time >= record.IssuedAt {
+			record.revocations[record.Shard].isProved = true
+		}
+	}
 }
 
 // revokeBypassedOrders finds the orders of this shard that it has resumed without. A node that returns with abandoned blocks has

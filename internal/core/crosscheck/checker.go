@@ -27,6 +27,7 @@ type Directory interface {
 	FindShard(id peer.ID) (shard protocol.ShardID, isMember bool)
 	IsCandidate(id peer.ID) bool
 	ListFollowers() []peer.ID
+	IsSeed(id peer.ID) bool
 	RefuseAbandoned(isAbandoned func(closing *protocol.CertifiedHeader) bool)
 }
 
@@ -57,6 +58,8 @@ type Config struct {
 	GetBufferedHeader func(source protocol.ShardID) *protocol.CertifiedHeader
 	// AbandonedBranch is nil, or the branch of a fork that the operator has given up.
 	AbandonedBranch *chain.Chain
+	// IsAbandonedVote is consensus.Engine.IsAbandoned on a validator, and otherwise nil.
+	IsAbandonedVote func(vote *protocol.Vote) bool
 	// MayConfirmOrder optionally reports whether this node can speak for its shard in the ceremony of another shard's order.
 	MayConfirmOrder func(now time.Time, order *ceremony.Order) bool
 	// DiscardSlices drops the buffered slices of source. It is set with GetBufferedHeader. See Checker.IsAbandoned.
@@ -70,6 +73,7 @@ type Checker struct {
 	network protocol.NetworkID
 
 	credited       creditedHeaders
+	discarded      creditedHeaders // The newest of the buffered slices that an order has dropped.
 	creditedLog    creditedLog
 	previousTip    *protocol.CertifiedHeader // The tip before the commit in progress, or nil.
 	query          witnessQuery
@@ -99,8 +103,8 @@ func Open(config Config) (*Checker, error) {
 	c := &Checker{
 		config: config, shard: committed.Header.Shard, network: committed.Header.Network, busyPeers: map[peer.ID]bool{},
 		credited: make(creditedHeaders, len(committed.Channels)), abandonedPeers: map[peer.ID]bool{},
-		outboxQueries: make([]outboxQuery, len(committed.Channels)),
-		survey:        surveyState{forwardedAt: map[surveyRequest]time.Time{}, responses: map[peer.ID]surveyResponse{}},
+		discarded: make(creditedHeaders, len(committed.Channels)), outboxQueries: make([]outboxQuery, len(committed.Channels)),
+		survey: surveyState{forwardedAt: map[surveyRequest]time.Time{}, responses: map[peer.ID]surveyResponse{}},
 		unknownPeers: unknownPeers{
 			limiter: rate.NewLimiter(unknownMessagesPerSecond, unknownMessagesPerSecond), heights: map[peer.ID]uint64{},
 		},
@@ -119,6 +123,7 @@ func (c *Checker) handleCommit(_ time.Time, results []*ledger.Result, tip *proto
 	for _, result := range results {
 		c.credited.addSlices(result.Block.Body.Slices)
 	}
+	c.revokeCreditedOrders()
 	c.saveCreditedHeaders()
 	if len(results) == 0 && c.previousTip != nil { // A snapshot can be of another branch, and only its holders can compare them.
 		for _, id := range c.listLocalPeers() {
@@ -200,7 +205,8 @@ func (c *Checker) respondToOtherShard(requester peer.ID, shard protocol.ShardID,
 		return
 	}
 	pending := c.findPendingHeader(shard)
-	response := &message{epoch: epoch, header: pickHigher(c.credited[shard], pending), hasPendingSlices: pending != nil}
+	response := &message{epoch: epoch, hasPendingSlices: pending != nil}
+	response.header = pickHigher(pickHigher(c.credited[shard], c.discarded[shard]), pending)
 	if own := c.findNewestOwnOrder(func(*orderRecord) bool { return true }); own != nil {
 		response.order = own.Order // The requester's whole shard may have lost it.
 	}

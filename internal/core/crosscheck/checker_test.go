@@ -25,6 +25,7 @@ type fixture struct {
 	*chaintest.Node
 	checker         *Checker
 	branch          *ledgertest.Chain
+	secondTier      []peer.ID // Further followers, which are no seeds.
 	observedHeights []uint64
 	sentMessages    map[peer.ID]*message // The last one to each peer.
 }
@@ -33,7 +34,8 @@ func (f *fixture) GetCommittee(protocol.ShardID) *protocol.Committee {
 	return f.GetCommitted().Committee
 }
 func (*fixture) GetEpochChange(protocol.ShardID, uint64) *protocol.EpochChange { return nil }
-func (*fixture) ListFollowers() []peer.ID                                      { return []peer.ID{gatewayID} }
+func (f *fixture) ListFollowers() []peer.ID                                    { return append([]peer.ID{gatewayID}, f.secondTier...) }
+func (*fixture) IsSeed(id peer.ID) bool                                        { return id == gatewayID }
 func (*fixture) IsCandidate(peer.ID) bool                                      { return false }
 func (*fixture) RefuseAbandoned(func(*protocol.CertifiedHeader) bool)          {}
 

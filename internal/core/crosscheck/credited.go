@@ -127,6 +127,7 @@ func (c *Checker) loadCreditedHeaders() {
 		for shard, header := range found {
 			c.credited[shard] = pickHigher(c.credited[shard], pickHigher(header, stored.headers[shard]))
 		}
+		c.revokeCreditedOrders()
 	})
 }
 

@@ -15,11 +15,26 @@ type lostNodeChecks struct {
 	requestedAt   map[peer.ID]time.Time
 }
 
+// hasPassedOrder reports whether record is of this shard, and this node can no longer adopt the blocks that it reverts.
+func (c *Checker) hasPassedOrder(record *orderRecord) bool {
+	committed := c.config.Chain.GetCommitted()
+	if record.Shard != c.shard || record.isRevoked() {
+		return false
+	}
+	skipped := &protocol.Vote{Network: c.network, Shard: c.shard, Epoch: record.Epoch, View: record.view - 1}
+	return committed.Header.Time >= record.IssuedAt || (c.config.IsAbandonedVote != nil && c.config.IsAbandonedVote(skipped))
+}
+
+// isOfAbandonedEpoch reports whether shown, which may be nil, is of this shard and follows an epoch change that an order has reverted.
+func (c *Checker) isOfAbandonedEpoch(shown *protocol.CertifiedHeader) bool {
+	return shown != nil && slices.ContainsFunc(c.orders, func(record *orderRecord) bool {
+		return shown.Header.Epoch > record.Epoch && record.precedesRestart(shown) && c.hasPassedOrder(record)
+	})
+}
+
 func (c *Checker) awaitsRejoin(record *orderRecord, id peer.ID) bool {
-	epoch := c.getDocument().Epoch
-	return record.Shard == c.shard && !record.isRevoked() && record.Epoch < epoch &&
-		epoch-record.Epoch <= protocol.UnbondingEpochs && slices.Contains(record.LostNodes, id) &&
-		!slices.Contains(record.rejoinedNodes, id)
+	return slices.Contains(record.LostNodes, id) && !slices.Contains(record.rejoinedNodes, id) &&
+		c.getDocument().Epoch <= record.Epoch+protocol.UnbondingEpochs && c.hasPassedOrder(record)
 }
 
 // MayHoldAbandonedEpoch reports whether the consensus messages of id must be dropped, and then asks for its tip. Views start anew

@@ -91,6 +91,7 @@ func (c *Checker) recordOrder(now time.Time, order *ceremony.Order) *orderRecord
 	c.orders = append(c.orders, record)
 	slices.SortStableFunc(c.orders, func(first, second *orderRecord) int { return cmp.Compare(first.view, second.view) })
 	c.config.Logger.Info("recording a restart order", "shard", order.Shard, "epoch", order.Epoch, "view", record.view)
+	c.revokeCreditedOrders()
 	for _, shard := range record.listAffectedShards() {
 		c.discardSlices(now, shard, order)
 	}

@@ -43,7 +43,7 @@ func (c *Checker) QueryWitnesses() (isComplete bool) {
 		}
 	}
 	c.survey.isPolled = true
-	return len(c.listAwaitedPeers()) == 0 && !c.hasAbsentTier(c.tickedAt)
+	return len(slices.DeleteFunc(c.listAwaitedPeers(), c.isBehindUpstreams)) == 0 && !c.hasAbsentTier(c.tickedAt)
 }
 
 // listAwaitedPeers returns the recipients of the next attempt.
@@ -105,7 +105,9 @@ func (c *Checker) handleResponse(now time.Time, from peer.ID, shard protocol.Sha
 	if isAbandoned {
 		response.header = nil
 	}
-	c.compareHeader(from, response.header)
+	if c.compareHeader(from, response.header); c.isOfAbandonedEpoch(response.header) {
+		response.header = nil
+	}
 	if response.epoch != document.Epoch {
 		return nil
 	}

@@ -85,6 +85,12 @@ func (c *Checker) isOwnMember(id peer.ID) bool {
 	return slices.Contains(c.config.Chain.GetCommitted().Committee.Directory.NodeKeys, id)
 }
 
+// isBehindUpstreams reports whether id is a follower without a configured address. It may connect only to other gateways.
+func (c *Checker) isBehindUpstreams(id peer.ID) bool {
+	directory := c.config.Directory
+	return slices.Contains(directory.ListFollowers(), id) && !directory.IsSeed(id) && !c.isOwnMember(id) && !directory.IsCandidate(id)
+}
+
 // listSurveyedPeers returns the nodes that a validator asks itself.
 func (c *Checker) listSurveyedPeers() []peer.ID {
 	if !c.survey.isForCeremony {
@@ -180,7 +186,8 @@ func (c *Checker) listSurveyEntries(now time.Time, peers []peer.ID, needsArchive
 }
 
 // mergeSurveyResponses returns an entry for each of peers and for each holder that they report, nearest first. Only its own response
-// covers one of peers. A member must also have reached the tip, because it cannot use its mirrored blocks before.
+// covers one of peers, unless it isBehindUpstreams. A member must also have reached the tip, because it cannot use its mirrored
+// blocks before.
 func (c *Checker) mergeSurveyResponses(
 	now time.Time, peers []peer.ID, responses map[peer.ID]surveyResponse, needsArchives bool,
 ) surveyEntries {
@@ -198,10 +205,15 @@ func (c *Checker) mergeSurveyResponses(
 	for id, shownHeight := range c.unknownPeers.heights {
 		addEntry(surveyEntry{holder: holder{id: id}, isCovered: shownHeight <= height})
 	}
+	var silentFollowers []peer.ID
 	for _, id := range peers {
 		response := responses[id]
 		if now.Sub(response.receivedAt) > surveyLifetime || response.epoch != c.getDocument().Epoch {
-			addEntry(surveyEntry{holder: holder{id: id}})
+			if c.isBehindUpstreams(id) {
+				silentFollowers = append(silentFollowers, id)
+			} else {
+				addEntry(surveyEntry{holder: holder{id: id}})
+			}
 			continue
 		}
 		isCovered := response.height == height || (response.height < height && !c.isOwnMember(id))
@@ -209,6 +221,11 @@ func (c *Checker) mergeSurveyResponses(
 		for _, entry := range response.entries {
 			entry.hopCount = min(entry.hopCount, maxSurveyHops) + 1
 			addEntry(entry)
+		}
+	}
+	for _, id := range silentFollowers {
+		if !entries[holder{id: id}].isCovered {
+			addEntry(surveyEntry{holder: holder{id: id}})
 		}
 	}
 	addEntry(surveyEntry{holder: holder{id: c.config.Self}, isCovered: true})

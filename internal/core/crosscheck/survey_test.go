@@ -42,6 +42,24 @@ func TestSurveyListsTheFollowersOfAGateway(t *testing.T) {
 	assert.Contains(t, f.observedHeights, uint64(5), "the gateway has since heard a node that is ahead")
 }
 
+func TestOnlyAFollowerThatIsNoSeedIsCoveredByAnotherOne(t *testing.T) {
+	f, secondTierID := newFixture(t, 1), peer.ID{2}
+	f.secondTier = []peer.ID{secondTierID}
+	reported := holder{id: secondTierID}
+	for _, entries := range []surveyEntries{{}, {{holder: reported}}, {{holder: reported, isCovered: true}}} {
+		isCovered := len(entries) > 0 && entries[0].isCovered
+		absentNodes, err := f.surveyWith(gatewayID, &message{header: f.Tip(), surveyEntries: &entries})
+		require.NoError(t, err)
+		assert.Equal(t, isCovered, len(absentNodes) == 0)
+		assert.Equal(t, isCovered, f.checker.QueryWitnesses())
+	}
+	f.Now = f.Now.Add(surveyLifetime)
+	reported.id = gatewayID
+	absentNodes, err := f.surveyWith(secondTierID, &message{surveyEntries: &surveyEntries{{holder: reported, isCovered: true}}})
+	require.NoError(t, err)
+	assert.Equal(t, []peer.ID{gatewayID}, absentNodes)
+}
+
 func TestGatewayCannotRespondForAMember(t *testing.T) {
 	f := newFixture(t, 1)
 	f.checker.SetCeremonySurvey(true)

@@ -31,7 +31,7 @@ func (c *Checker) handleUnknownPeer(now time.Time, from peer.ID, payload []byte)
 	}
 	shown := received.header
 	switch {
-	case shown == nil || !c.config.Chain.IsAboveTip(&shown.Certificate):
+	case shown == nil || c.isOfAbandonedEpoch(shown) || !c.config.Chain.IsAboveTip(&shown.Certificate):
 	case shown.Header.Epoch <= c.getDocument().Epoch:
 		isAhead, err := c.recordAheadHeader(now, from, shown)
 		if _, isListed := c.unknownPeers.heights[from]; isAhead && (isListed || len(c.unknownPeers.heights) < maxUnknownPeers) {

@@ -180,6 +180,11 @@ func (d *Directory) SetConfiguredPeers(followers []peer.ID, seeds []Contact) {
 // ListFollowers returns the configured followers. The caller must not modify them.
 func (d *Directory) ListFollowers() []peer.ID { return d.config.Followers }
 
+// IsSeed reports whether id is a configured seed.
+func (d *Directory) IsSeed(id peer.ID) bool {
+	return slices.Contains(listContactKeys(d.config.Seeds), id)
+}
+
 // IsFollower reports whether id is a configured follower.
 func (d *Directory) IsFollower(id peer.ID) bool { return slices.Contains(d.config.Followers, id) }
 

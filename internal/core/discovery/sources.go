@@ -6,10 +6,13 @@ import (
 	"github.com/nalora/nalora/internal/core/peer"
 )
 
-// ListSyncSources returns the other nodes from which a chain in chainEpoch can catch up: the members of the
-// own shard's newest committee and, while the chain is behind it, those of the previous one. Until a new
-// member has the closing block, only the leaving members hold it.
+// ListSyncSources returns the other nodes from which a chain in chainEpoch can catch up: its upstreams, or else the
+// members of the own shard's newest committee and, while the chain is behind it, those of the previous one.
+// Until a new member has the closing block, only the leaving members hold it.
 func (d *Directory) ListSyncSources(chainEpoch uint64) []peer.ID {
+	if len(d.config.Upstreams) > 0 {
+		return listContactKeys(d.config.Upstreams)
+	}
 	state := &d.shards[d.config.Shard]
 	sources := slices.Clone(state.listMembers())
 	if chainEpoch < state.committee.Document.Epoch {

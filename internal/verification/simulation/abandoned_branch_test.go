@@ -89,13 +89,6 @@ func restoreDisks(hosts ...*host) {
 	}
 }
 
-func backUpHosts(hosts ...*host) {
-	for _, h := range hosts {
-		requireSuccess(h.process.replica.Chain().Sync())
-		h.disk.backup = cloneDisk(h.disk.memory, false)
-	}
-}
-
 func TestCeremonyOfThePayingShardDuringTheForkProcedureLosesNoTransfer(t *testing.T) {
 	for _, isPayerFirst := range []bool{true, false} {
 		t.Run(fmt.Sprint("isPayerFirst=", isPayerFirst), func(t *testing.T) {

@@ -95,6 +95,25 @@ func TestOrderThatNeverTookEffectDoesNotBlockCredits(t *testing.T) {
 	}
 }
 
+func TestUnusedOrderDoesNotBlockARestartedDestinationWhileTheSourceIsStalled(t *testing.T) {
+	t.Parallel()
+	s, order := stallUntilIntactValidatorReturns(t, 24*time.Hour)
+	other := s.shards[1]
+	s.restartWithOrder(order, s.validators[0])
+	s.RunFor(8 * time.Second)
+	for _, h := range other.validators[:2] {
+		h.restartProcess(2 * time.Second)
+	}
+	s.RunFor(1500 * time.Millisecond)
+	for _, h := range s.validators[2:] {
+		h.killProcess()
+	}
+	require.Less(t, other.validators[3].getChannel(s.id).Inbox.Size, s.validators[0].getChannel(other.id).Outbox.Size)
+	s.RunFor(time.Second)
+	requireCreditedOutbox(t, s, other, 1)
+	require.Nil(t, s.violation)
+}
+
 // stallUntilIntactValidatorReturns returns an approved order that names the last validator as lost, 4 s before it returns with the
 // second complete vote log.
 func stallUntilIntactValidatorReturns(t *testing.T, epochDuration time.Duration) (*shard, *ceremony.Order) {

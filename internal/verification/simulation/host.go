@@ -116,7 +116,8 @@ func (h *host) isHealthy() bool {
 // listSeeds follows the devnet: the own shard's current nodes, and one stable node of every other shard.
 func (h *host) listSeeds() (seeds []discovery.Contact) {
 	for _, other := range h.shard.hosts {
-		if other.id != h.id && !other.isRetired && (other.shard == h.shard || other == other.shard.gateways[0]) {
+		if other.id != h.id && !other.isRetired && other != other.shard.secondTier &&
+			(other.shard == h.shard || other == other.shard.gateways[0]) {
 			seeds = append(seeds, discovery.Contact{NodeKey: other.id, Address: other.getAddress()})
 		}
 	}
@@ -158,9 +159,13 @@ func (h *host) startProcess() {
 		s.reportViolation(TagRuntime, "%s cannot start: %v", h, err)
 	default:
 		p.replica, h.disk.needsRestoredFlag = opened, false
-		opened.Chain().OnCommit(p.checkCommit)
+		if s.branches != nil {
+			opened.Chain().OnCommit(p.recordCommit)
+		} else {
+			opened.Chain().OnCommit(p.checkCommit)
+			p.checkDurability()
+		}
 		p.assembleComponent()
-		p.checkDurability()
 		p.scheduleTick(0)
 	}
 }
@@ -168,7 +173,7 @@ func (h *host) startProcess() {
 // assembleComponent puts the pool of a gateway and the behavior of a Byzantine host around the replica.
 func (p *process) assembleComponent() {
 	p.component = p.replica
-	if p.host.isGateway() {
+	if p.host.isGateway() && p.host != p.host.shard.secondTier {
 		p.gateway = newGateway(p)
 		p.component = p.gateway
 	}
@@ -186,6 +191,12 @@ func (p *process) openReplica() (*replica.Replica, error) {
 	var followers []peer.ID
 	for _, follower := range s.gateways {
 		followers = append(followers, follower.id)
+	}
+	var upstreams []discovery.Contact
+	if first := s.gateways[0]; h == s.secondTier {
+		upstreams = []discovery.Contact{{NodeKey: first.id, Address: first.getAddress()}}
+	} else if s.secondTier != nil && (h == first || s.plan.seed/reversionRunInterval%2 == 0) { // The genesis lists it on validators too.
+		followers = append(followers, s.secondTier.id)
 	}
 	signer, err := keys.LoadSigner(fileSystem, signerDirectory)
 	if err = errors.Join(err, store.MakeDirectory(fileSystem, dataDirectory)); err != nil {
@@ -207,6 +218,7 @@ func (p *process) openReplica() (*replica.Replica, error) {
 			Key:       h.nodeKey,
 			Address:   h.getAddress(),
 			Seeds:     h.listSeeds(),
+			Upstreams: upstreams,
 			Followers: followers,
 			FS:        fileSystem,
 			Path:      dataDirectory + "/directory",

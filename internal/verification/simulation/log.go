@@ -25,7 +25,7 @@ func (l logHandler) Handle(_ context.Context, record slog.Record) error {
 	})
 	line := strings.Join(fields, " ")
 	h.shard.logEvent("%s %s %s", h, record.Level, line)
-	if record.Level >= slog.LevelError && !h.disk.wasFull && !h.disk.wasDamaged && !h.isByzantine() {
+	if record.Level >= slog.LevelError && !h.disk.wasFull && !h.disk.wasDamaged && !h.isByzantine() && !h.mayHoldAbandonedBranch() {
 		h.shard.reportViolation(TagRuntime, "%s logs an error: %s", h, line)
 	}
 	return nil

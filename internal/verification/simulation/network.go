@@ -43,7 +43,7 @@ func (n *network) addRule(duration time.Duration, rule linkRule) {
 // transmitMessage applies the transport's rule that a peer is reachable by address or over its own connection.
 func (n *network) transmitMessage(from *process, to peer.ID, topic peer.Topic, payload []byte) {
 	for _, receiver := range n.world.hostsByID[to] {
-		if receiver.process == nil || to == from.host.id {
+		if receiver.process == nil || to == from.host.id || !from.host.mayConnect(receiver) || !receiver.mayConnect(from.host) {
 			continue
 		}
 		route := receiver.process.routes[from.host.id]
@@ -51,6 +51,10 @@ func (n *network) transmitMessage(from *process, to peer.ID, topic peer.Topic, p
 			n.deliverMessage(from.host, receiver, topic, payload)
 		}
 	}
+}
+
+func (h *host) mayConnect(other *host) bool {
+	return h != h.shard.secondTier || other == h.shard.gateways[0]
 }
 
 func (n *network) deliverMessage(from, to *host, topic peer.Topic, payload []byte) {

@@ -43,6 +43,8 @@ const (
 	profileByzantine profile = "byzantine"
 	// Every validator loses its vote log at once, and the restart ceremony follows. There is no other fault.
 	profileRollback profile = "rollback"
+	// One or two shards are rolled back, and their ceremonies may revert final blocks. It applies to every shard of a run.
+	profileReversion profile = "reversion"
 )
 
 // plan holds the choices that are made before a run starts.

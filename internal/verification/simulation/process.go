@@ -132,7 +132,7 @@ func (p *process) Send(to peer.ID, topic peer.Topic, payload []byte) {
 	if p.isDead {
 		return
 	}
-	if topic == peer.TopicConsensus && p.host.isDropped(p.observeMessage(payload)) {
+	if topic == peer.TopicConsensus && p.host.shard.branches == nil && p.host.isDropped(p.observeMessage(payload)) {
 		return
 	}
 	p.network.Send(to, topic, payload)

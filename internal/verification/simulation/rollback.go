@@ -162,7 +162,7 @@ func (s *shard) proposeRestart() *ceremony.Order {
 
 // proposeRestart returns an order that names the nodes that h does not hear as lost.
 func (h *host) proposeRestart() *ceremony.Order {
-	s, status := h.shard, h.process.replica.GetStatus(h.getTime())
+	s, status := h.shard, h.waitForReplica().GetStatus(h.getTime())
 	return &ceremony.Order{Content: ceremony.Content{
 		Network: s.networkID, Shard: s.id, Epoch: status.Epoch, IssuedAt: protocol.NewTimestamp(h.getTime()),
 		BlockView: status.NotarizedView, BlockHash: status.RestartBlock, LostNodes: status.AbsentNodes,
@@ -183,7 +183,7 @@ func (s *shard) checkNothingIsSigned(circumstance string) {
 }
 
 func (h *host) listConditionCodes() (codes []health.Code) {
-	for _, condition := range h.process.replica.ListConditions(h.getTime()) {
+	for _, condition := range h.waitForReplica().ListConditions(h.getTime()) {
 		codes = append(codes, condition.Code)
 	}
 	return codes

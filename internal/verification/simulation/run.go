@@ -49,6 +49,8 @@ func RunSeed(seed uint64, behavior byzantine.Name, trace io.Writer) Result {
 	plan.hasFirms = behavior == "" && seed%firmRunInterval == 1
 	if behavior != "" {
 		plan.selectBehavior(behavior)
+	} else if seed%reversionRunInterval == reversionRunOffset {
+		plan.selectReversion()
 	}
 	return runPlan(plan, trace)
 }
@@ -61,7 +63,11 @@ func runPlan(plan *plan, trace io.Writer) (result Result) {
 		}
 		result = Result{Seed: plan.seed, Violation: w.violation, TraceHash: w.network.traceHash, Counts: w.counts}
 	}()
-	w.runScenario()
+	if plan.shards[0].profile == profileReversion {
+		w.runReversion()
+	} else {
+		w.runScenario()
+	}
 	return result
 }
 

@@ -23,20 +23,23 @@ func skipIfShort(t *testing.T) {
 	}
 }
 
+// reportViolation fails t if result has one, and adds the counts of result to counts.
+func reportViolation(t *testing.T, result Result, counts map[string]int) {
+	if result.Violation != nil {
+		reportFailure := t.Errorf
+		if string(result.Violation.Tag) == *stopTag {
+			reportFailure = log.Fatalf // A seeded bug can keep another running seed in an infinite loop.
+		}
+		reportFailure("seed %d violates %s %s", result.Seed, result.Violation.Tag, result.Violation.Message)
+	}
+	for name, count := range result.Counts {
+		counts[name] += count
+	}
+}
+
 func TestSeedsKeepEveryPromise(t *testing.T) {
 	counts := map[string]int{}
-	err := RunSeeds(t.Context(), 1, *lastSeed, "", runtime.GOMAXPROCS(0), func(result Result) {
-		if result.Violation != nil {
-			reportFailure := t.Errorf
-			if string(result.Violation.Tag) == *stopTag {
-				reportFailure = log.Fatalf // A seeded bug can keep another running seed in an infinite loop.
-			}
-			reportFailure("seed %d violates %s %s", result.Seed, result.Violation.Tag, result.Violation.Message)
-		}
-		for name, count := range result.Counts {
-			counts[name] += count
-		}
-	})
+	err := RunSeeds(t.Context(), 1, *lastSeed, "", runtime.GOMAXPROCS(0), func(result Result) { reportViolation(t, result, counts) })
 	require.NoError(t, err)
 	for _, tag := range []Tag{TagFinality, TagExactlyOnce, TagLiveness, TagThreshold, TagLightClient, TagIsolation} {
 		assert.Positive(t, counts[string(tag)], tag)

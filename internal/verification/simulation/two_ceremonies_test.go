@@ -9,18 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// disconnectHosts cuts hosts off until the result is called.
-func (s *shard) disconnectHosts(hosts ...*host) (reconnectHosts func()) {
-	isCutOff := true
-	s.network.addRule(disasterPeriod, func(from, to *host) time.Duration {
-		if isCutOff && (slices.Contains(hosts, from) || slices.Contains(hosts, to)) {
-			return dropMessage
-		}
-		return 0
-	})
-	return func() { isCutOff = false }
-}
-
 // revertDebitsThatOneNodeHasCredited rolls both shards back, apart from lost and the lagging validators of the second shard. s then
 // holds its ceremony, and its outbox grows beyond its former size.
 func (s *shard) revertDebitsThatOneNodeHasCredited(t *testing.T, lost *host, lagging ...*host) (reconnectNode func()) {

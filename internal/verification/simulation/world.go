@@ -38,6 +38,8 @@ type world struct {
 	hostsByID     map[peer.ID][]*host // Twins share an ID.
 	network       network
 	ledger        ledgerModel
+	// branches is nil unless the run has profileReversion. It then replaces every checker that assumes one history.
+	branches *branchRecord
 
 	counts    map[string]int
 	violation *Violation
@@ -54,7 +56,9 @@ type shard struct {
 	validators  []*host
 	// gateways stop only at a damaged checkpoint. The first is honest, and is the other shards' seed.
 	gateways []*host
-	sent     []*protocol.Transaction
+	// secondTier is nil, or a gateway that reaches only the first one. It takes no transactions.
+	secondTier *host
+	sent       []*protocol.Transaction
 
 	history           []*ledger.Result      // Finalized blocks; height 1 is at index 0.
 	committees        []*protocol.Committee // By epoch.
@@ -117,6 +121,9 @@ func (w *world) createShard(id protocol.ShardID) *shard {
 	for _, behavior := range s.gatewayBehaviors {
 		created := s.createHost(w.generateKey(), nil)
 		created.behavior, s.gateways = behavior, append(s.gateways, created)
+	}
+	if s.profile == profileReversion {
+		s.secondTier = s.createHost(w.generateKey(), nil)
 	}
 	w.genesis.Shards = append(w.genesis.Shards, entry)
 	s.committees = []*protocol.Committee{w.genesis.BuildCommittee(id)}
