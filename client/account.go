@@ -37,7 +37,7 @@ type Account struct {
 	unfinished   unfinishedPayments
 
 	signingOnce  sync.Once
-	signingState atomic.Pointer[expiringSigningState]
+	signingState atomic.Pointer[SigningState]
 
 	tokenSlot  *semaphore.Weighted // Is held while a token is signed.
 	tokenMutex sync.Mutex

@@ -64,6 +64,32 @@ func TestStoredFeeIsNoLimitAfterALowerOneWasPaid(t *testing.T) {
 	})
 }
 
+func TestStoredFeeOfAnEarlierEpochIsNoLimit(t *testing.T) {
+	runOnNetwork(t, feeOptions, func(t *testing.T, n *mockNetwork) {
+		host := n.openRestartedHost()
+		n.scheduleFee(1)
+		time.Sleep(feeEpochDuration + time.Second)
+		requireRefusal(t, n.payDuringFeeRise(host, 4).Err, api.RefusalCode_REFUSAL_CODE_FEE_ABOVE_LIMIT)
+	})
+}
+
+func TestNewClientIgnoresTheFeeOfALaggingGateway(t *testing.T) {
+	runOnNetwork(t, feeOptions, func(t *testing.T, n *mockNetwork) {
+		n.scheduleFee(700)
+		for _, gateway := range n.shards[0].gateways[1:] {
+			old, err := gateway.GetTariff(t.Context(), nil)
+			require.NoError(t, err)
+			gateway.fault.Store(&gatewayFault{laggingTariff: old.GetTariffProof()})
+		}
+		time.Sleep(feeEpochDuration + 15*time.Second)
+		for range 10 {
+			tariff, err := n.newClient(client.Options{}).GetTariff(t.Context(), 0)
+			require.NoError(t, err)
+			require.EqualValues(t, 700, tariff.Fee)
+		}
+	})
+}
+
 func TestFeeThatRisesInAnOutageIsNoDefaultLimit(t *testing.T) {
 	runOnNetwork(t, feeOptions, func(t *testing.T, n *mockNetwork) {
 		var isDown atomic.Bool

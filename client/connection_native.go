@@ -52,6 +52,10 @@ func (n *connection) sendThrough(roundTrip func(*http.Request) (*http.Response, 
 	if err != nil {
 		return nil, unreachableError{err}
 	}
+	if err := checkProxyStatus(response.StatusCode, response.Header.Get("Content-Type")); err != nil {
+		_ = response.Body.Close() // The error page is not read.
+		return nil, err
+	}
 	n.recordResponse(request.Method, request.URL.Path, response.Header.Get, sentAt)
 	return response, nil
 }

@@ -126,7 +126,7 @@ func (r *entryReader) runRound(ctx context.Context, gateways *gatewaySet, firstT
 // readStream returns nil only if the reader is done. firstTimeout bounds the wait for the first message. It doubles after
 // each round in which all gateways failed, because a connection can take longer than entryTimeout on a slow link.
 func (r *entryReader) readStream(ctx context.Context, source *lightclient.Gateway, firstTimeout time.Duration) error {
-	token, err := r.account.IssueToken(ctx, protocol.ScopeHistory)
+	token, err := r.issueToken(ctx)
 	if err != nil {
 		r.isDone, r.result = true, err
 		return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/nalora/nalora/api"
@@ -22,6 +23,17 @@ var (
 type unreachableError struct{ error }
 
 func (e unreachableError) Unwrap() error { return e.error }
+
+// checkProxyStatus returns an unreachableError if a response is that of a reverse proxy whose gateway is down. A gateway's own
+// refusal can have status 503, but is never HTML.
+func checkProxyStatus(statusCode int, contentType string) error {
+	const statusBadGateway, statusGatewayTimeout = 502, 504
+	if statusCode == statusBadGateway || statusCode == statusGatewayTimeout ||
+		(statusCode == statusServiceUnavailable && strings.HasPrefix(contentType, "text/html")) {
+		return unreachableError{fmt.Errorf("the gateway's reverse proxy responded with status %d", statusCode)}
+	}
+	return nil
+}
 
 // IsOutage reports whether a read failed with err because a gateway was unreachable or silent, so that a repeat may succeed.
 func IsOutage(err error) bool {

@@ -27,7 +27,7 @@ const (
 var (
 	// ErrShardStalled means that no gateway proves a recent block. It wraps a *lightclient.StaleError.
 	ErrShardStalled = errors.New("the shard has stalled, or no gateway follows it")
-	// ErrFeedUnavailable wraps each gateway's error, such as the *RefusalError of one that holds too many feeds.
+	// ErrFeedUnavailable wraps each gateway's error, such as the *RefusalError of one that holds too many feeds, or the Signer's.
 	ErrFeedUnavailable = errors.New("no gateway serves the feed")
 )
 
@@ -49,7 +49,7 @@ func (a *Account) FollowEntries(ctx context.Context, afterSequence uint64, visit
 
 // FollowFeed delivers each verified entry after the sequence number afterSequence, in order
 // and without a gap, and waits for new ones. To resume, store the Sequence of the last handled entry.
-// It outlasts failing gateways and a stalled shard, and returns when ctx ends, OnEntry fails, every
+// It outlasts failing gateways, a stalled shard and a Signer that restarts, and returns when ctx ends, OnEntry fails, every
 // gateway refuses for good, or the client halts.
 func (a *Account) FollowFeed(ctx context.Context, afterSequence uint64, callbacks FeedCallbacks) error {
 	feed := &feedState{onStatus: callbacks.OnStatus, interval: api.HeartbeatInterval}
@@ -84,6 +84,23 @@ func (a *Account) awaitSequence(ctx context.Context, sequence uint64, feed *feed
 		}
 		if feed.reportStatus(err); !failover.Sleep(ctx, failover.AddJitter(api.HeartbeatInterval)) {
 			return context.Cause(ctx)
+		}
+	}
+}
+
+// issueToken retries once a feed has had a token, and reports the failures to it. A token needs the Signer, and under a wrong
+// clock also a gateway.
+func (r *entryReader) issueToken(ctx context.Context) (*protocol.ReadToken, error) {
+	for {
+		token, err := r.account.IssueToken(ctx, protocol.ScopeHistory)
+		if err == nil || r.feed == nil || r.feed.source == nil || r.account.client.ctx.Err() != nil {
+			return token, err
+		}
+		if _, isHalted := errors.AsType[*lightclient.ConflictError](err); isHalted {
+			return nil, err
+		}
+		if r.feed.reportStatus(err); !failover.Sleep(ctx, failover.AddJitter(api.HeartbeatInterval)) {
+			return nil, context.Cause(ctx)
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -118,5 +120,35 @@ func TestOneGatewayCannotDelayAFeedByAnnouncingALongInterval(t *testing.T) {
 		require.NoError(t, err)
 		time.Sleep(2 * time.Second)
 		require.Len(t, entries, 1)
+	})
+}
+
+// restartingSigner fails while isDown is set.
+type restartingSigner struct {
+	client.Signer
+	isDown atomic.Bool
+}
+
+func (s *restartingSigner) Sign(ctx context.Context, message []byte) (protocol.Signature, error) {
+	if s.isDown.Load() {
+		return protocol.Signature{}, syscall.ECONNREFUSED
+	}
+	return s.Signer.Sign(ctx, message)
+}
+
+func TestFeedOutlastsARestartOfItsSigner(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		owner := n.GetAccount(0, 2)
+		signer := &restartingSigner{Signer: client.NewKeySigner(owner.Key)}
+		account := n.newClient(client.Options{}).OpenAccount(client.AccountConfig{Address: owner.Address, Signer: signer})
+		time.AfterFunc(11*time.Minute, func() { // The next stream needs a new token.
+			signer.isDown.Store(true)
+			n.shards[0].stallFor(30 * time.Second)
+			time.AfterFunc(30*time.Second, func() { signer.isDown.Store(false) })
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 13*time.Minute)
+		defer cancel()
+		require.ErrorIs(t, account.FollowEntries(ctx, 0, func(*protocol.Receipt) error { return nil }),
+			context.DeadlineExceeded)
 	})
 }

@@ -33,6 +33,7 @@ type gatewayFault struct {
 	refusal             *api.Refusal          // The response to each element of a result stream.
 	resultRefusal       *api.Refusal          // Is a refusal that leaves the reads intact.
 	laggingView         *protocol.AccountView // The response to GetAccount.
+	laggingTariff       []byte                // The response to GetTariff.
 	submitBody          []byte                // Is the whole body of each response to Submit.
 	resultDelay         time.Duration         // Precedes each message with results.
 	entryDelay          time.Duration         // Precedes each page, which then has one entry.

@@ -72,5 +72,8 @@ func (g *mockGateway) GetTariff(ctx context.Context, _ *api.GetTariffRequest) (*
 		proof, _ := g.shard.Chain.State.Head().ProveTariff(g.shard.Chain.CertifyTip())
 		response.TariffProof = codec.Encode(proof)
 	})
+	if fault := g.fault.Load(); fault != nil && fault.laggingTariff != nil {
+		response.TariffProof = fault.laggingTariff
+	}
 	return response, nil
 }

@@ -59,7 +59,7 @@ func (a *Account) ValidatePayment(payment Payment) error {
 // A transaction with a key becomes stale once the ledger forgets a key that the account used after the signing.
 func (a *Account) SignPayment(ctx context.Context, payment Payment) (*protocol.Transaction, error) {
 	pending := a.newSettlement(protocol.KindTransfer, payment)
-	pending.callStart = a.client.recordCallStart(a.config.Address.Shard, nil)
+	pending.callStart = a.findCallStart(ctx)
 	if err := pending.prepareContent(ctx); err != nil {
 		return nil, err
 	}
@@ -92,8 +92,15 @@ func (a *Account) CancelKey(ctx context.Context, key string) (Result, error) {
 
 // CancelPayment is CancelKey or CancelNonce for the Key or Nonce of payment. It costs at most payment.MaxFee.
 func (a *Account) CancelPayment(ctx context.Context, payment Payment) (Result, error) {
+	return a.CancelWithCallbacks(ctx, payment, Callbacks{})
+}
+
+// CancelWithCallbacks is CancelPayment with the callbacks of PayWithCallbacks. They report the payment if that came first.
+func (a *Account) CancelWithCallbacks(ctx context.Context, payment Payment, callbacks Callbacks) (Result, error) {
 	cancellation := Payment{Key: payment.Key, Nonce: payment.Nonce, Recipient: a.config.Address, MaxFee: payment.MaxFee}
-	return a.newSettlement(protocol.KindCancel, cancellation).awaitResult(ctx)
+	pending := a.newSettlement(protocol.KindCancel, cancellation)
+	pending.callbacks = callbacks
+	return pending.awaitResult(ctx)
 }
 
 // SubmitCancellation is CancelKey without the wait for the result, as SubmitPayment is for Pay. It costs at most maxFee.

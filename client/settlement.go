@@ -130,11 +130,10 @@ func (s *settlement) start(ctx context.Context, callbacks Callbacks) (Result, er
 
 // beginCall records what bounds the fee limit and the expiry.
 func (s *settlement) beginCall(ctx context.Context) {
-	s.callerContext = ctx
-	if !s.account.client.hasTariff(s.content.Sender.Shard) {
-		s.stored = s.account.loadSigningState()
+	s.callerContext, s.callStart = ctx, s.account.findCallStart(ctx)
+	if s.callStart.isFeeCurrent || s.payment.MaxFee != nil {
+		s.stored = s.callStart.stored
 	}
-	s.callStart = s.account.client.recordCallStart(s.content.Sender.Shard, s.stored)
 }
 
 func (s *settlement) submitFirstSigning(ctx context.Context, callbacks Callbacks) (Result, error) {

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"math"
-
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -14,13 +12,19 @@ var tagSigningState = codec.Tag{Domain: "SG", Version: 1}
 type SigningState struct {
 	Fee      uint64
 	KeyCount uint64 // The account has used at least this many payment keys.
+	// FeeEndsAt is the end of the epoch of Fee. From then on, a payment without Payment.MaxFee first reads the fee.
+	FeeEndsAt protocol.Timestamp
 }
 
 // Code implements codec.Value.
 func (s *SigningState) Code(c *codec.Codec) {
-	c.Tag(tagSigningState)
+	hasEnd := c.ExtensibleTag(tagSigningState, s.FeeEndsAt != 0)
 	c.Varint(&s.Fee)
-	c.Varint(&s.KeyCount)
+	if c.Varint(&s.KeyCount); hasEnd {
+		if s.FeeEndsAt.Code(c); s.FeeEndsAt == 0 {
+			c.Failf("the fee's end is 0, expected the encoding of version 1")
+		}
+	}
 }
 
 // SigningStore is an optional extension of Options.Checkpoints, which FileStore has. It is a cache, so it reports no errors.
@@ -30,38 +34,34 @@ type SigningStore interface {
 	SaveSigningState(network protocol.NetworkID, address protocol.Address, state SigningState)
 }
 
-// expiringSigningState is the SigningState of a running client.
-type expiringSigningState struct {
-	SigningState
-	expiresAt protocol.Timestamp // The end of the epoch of the client's last result. A loaded state lasts until the first result.
-}
-
 // loadSigningState returns the stored state or nil, and records its key count.
 func (a *Account) loadSigningState() *SigningState {
 	a.signingOnce.Do(func() {
 		if store, isSupported := a.client.store.(SigningStore); isSupported {
 			if state := store.LoadSigningState(a.client.network.ID, a.config.Address); state != nil {
-				a.signingState.CompareAndSwap(nil, &expiringSigningState{*state, math.MaxInt64})
+				a.signingState.CompareAndSwap(nil, state)
 				a.keys.recordCount(state.KeyCount)
 			}
 		}
 	})
-	shard, state := a.config.Address.Shard, a.signingState.Load()
-	if state != nil && int(shard) < len(a.client.shards) && !a.client.mayHavePassed(shard, state.expiresAt) {
-		return &state.SigningState
-	}
-	return nil
+	return a.signingState.Load()
 }
 
 // saveSigningState stores what the account's receipt shows. A client that sends batches saves nothing, because it reads only once.
 func (a *Account) saveSigningState(receipt *protocol.Receipt) {
-	if checkpoint, err := a.client.GetCheckpoint(a.config.Address.Shard); err == nil && a.signingState.Load() != nil {
-		a.signingState.Store(&expiringSigningState{SigningState{Fee: receipt.Fee}, checkpoint.Document.EndsAt})
+	state := SigningState{Fee: receipt.Fee}
+	// A receipt from before the checkpoint's epoch can have another fee.
+	if checkpoint, err := a.client.GetCheckpoint(a.config.Address.Shard); err == nil &&
+		(checkpoint.Closing == nil || checkpoint.Closing.Time < receipt.Time) {
+		state.FeeEndsAt = checkpoint.Document.EndsAt
+	}
+	if a.signingState.Load() != nil {
+		a.signingState.Store(new(state))
 	}
 	store, isSupported := a.client.store.(SigningStore)
 	if isSupported && receipt.Kind == protocol.ReceiptDebit && !receipt.PaymentKey.IsZero() &&
 		!a.client.hasLanes(a.config.Address.Shard) {
-		count, _ := a.keys.getCount()
-		store.SaveSigningState(a.client.network.ID, a.config.Address, SigningState{Fee: receipt.Fee, KeyCount: count})
+		state.KeyCount, _ = a.keys.getCount()
+		store.SaveSigningState(a.client.network.ID, a.config.Address, state)
 	}
 }

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -102,11 +103,13 @@ func TestPhoneLearnsTheDestinationsCommitteeFromItsOwnGateway(t *testing.T) {
 func TestRefusalBringsTheNewFee(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{Fee: 10}, func(t *testing.T, n *mockNetwork) {
 		wallet := n.newPhone()
-		wallet.store.SaveSigningState(n.ID, n.GetAccount(0, 1).Address, client.SigningState{Fee: 9})
+		wallet.store.SaveSigningState(n.ID, n.GetAccount(0, 1).Address, client.SigningState{Fee: 9, FeeEndsAt: math.MaxInt64})
 		result, cost := wallet.settlePayment(0)
 		require.EqualValues(t, 10, result.Receipt.Fee)
 		require.Equal(t, []int64{1, 2}, []int64{cost.dialCount, cost.requestCount})
-		require.Equal(t, &client.SigningState{Fee: 10, KeyCount: 1}, wallet.store.LoadSigningState(n.ID, n.GetAccount(0, 1).Address))
+		endsAt := n.Genesis.Parameters.ComputeEpochEnd(n.Genesis.Time, n.Genesis.Time)
+		expected := &client.SigningState{Fee: 10, KeyCount: 1, FeeEndsAt: endsAt}
+		require.Equal(t, expected, wallet.store.LoadSigningState(n.ID, n.GetAccount(0, 1).Address))
 
 		wallet.store.SaveSigningState(n.ID, n.GetAccount(0, 1).Address, client.SigningState{Fee: 9, KeyCount: 1})
 		limited := n.newPayment("", 0)

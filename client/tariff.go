@@ -71,7 +71,21 @@ func (c *Client) fetchTariff(shard protocol.ShardID) (*epochTariff, error) {
 		}
 		return c.acceptTariff(ctx, source, &proof)
 	}
-	return lightclient.Query(c.ctx, c.verifier, shard, fetchFrom)
+	tariff, err := lightclient.Query(c.ctx, c.verifier, shard, fetchFrom)
+	if err != nil || !c.mayBeOutdated(shard, tariff) {
+		return tariff, err
+	}
+	c.askAllGateways(c.ctx, shard, func(ctx context.Context, source *lightclient.Gateway) bool {
+		tariff, err := fetchFrom(ctx, source)
+		return err == nil && !c.mayBeOutdated(shard, tariff)
+	})
+	return c.tariffs[shard].Load(), nil
+}
+
+// mayBeOutdated reports whether tariff is of an epoch that should have ended long ago. Its gateway lags, or the shard has stalled.
+func (c *Client) mayBeOutdated(shard protocol.ShardID, tariff *epochTariff) bool {
+	checkpoint, err := c.GetCheckpoint(shard)
+	return err == nil && (tariff.epoch < checkpoint.Document.Epoch || c.isHeaderOld(checkpoint.Document.EndsAt))
 }
 
 // acceptTariff verifies proof, and makes it the tariff of the shard of source, unless the client has one of a later epoch.
@@ -107,8 +121,4 @@ func (c *Client) forgetTariff(shard protocol.ShardID) {
 		disputed.isDisputed = true
 		c.tariffs[shard].CompareAndSwap(cached, &disputed)
 	}
-}
-
-func (c *Client) hasTariff(shard protocol.ShardID) bool {
-	return int(shard) < len(c.tariffs) && c.tariffs[shard].Load() != nil
 }

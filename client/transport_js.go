@@ -77,6 +77,10 @@ func (n *connection) sendRequest(ctx context.Context, request httpRequest) (*htt
 		}
 		return ""
 	}
+	if err := checkProxyStatus(fetched.Get("status").Int(), getHeader("Content-Type")); err != nil {
+		cancel()
+		return nil, err
+	}
 	n.recordResponse(request.method, request.path, getHeader, sentAt)
 	return &httpResponse{
 		statusCode: fetched.Get("status").Int(), contentLength: -1, getHeader: getHeader,

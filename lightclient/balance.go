@@ -12,6 +12,10 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
+// maxReturnDelay bounds the part of a balance's permitted age that is reserved for its way to the caller. A process that lacks
+// CPU time can be descheduled after the last check, so GetBalance reserves as much as its read took.
+const maxReturnDelay = time.Second
+
 // Balance is the verified state of one address.
 type Balance struct {
 	Account protocol.Account // Only its Address is set if Exists is false.
@@ -87,6 +91,7 @@ func (c *Client) GetBalance(ctx context.Context, token *protocol.ReadToken) (*Ba
 	shard.syncWithStore()
 	for {
 		// An attempt's result can wait for the scheduler of a busy process, so the caller's goroutine checks the age last.
+		startedAt := c.config.Now()
 		balance, err := c.queryBalance(ctx, shard, token)
 		if err == nil && isAhead(&balance.Header, c.config.Now()) {
 			balance, err = c.awaitAdvance(ctx, shard, token, balance)
@@ -94,7 +99,8 @@ func (c *Client) GetBalance(ctx context.Context, token *protocol.ReadToken) (*Ba
 		if err != nil {
 			return nil, err
 		}
-		if err = balance.checkAge(c.config.Now(), c.config.MaxHeaderAge); err == nil {
+		now := c.config.Now()
+		if err = balance.checkAge(now, c.config.MaxHeaderAge-min(now.Sub(startedAt), maxReturnDelay)); err == nil {
 			return balance, nil
 		}
 		if ctx.Err() != nil {

@@ -119,6 +119,30 @@ func TestBalanceThatAgesAfterItsAttemptIsReadAgain(t *testing.T) {
 	})
 }
 
+func TestSlowReadLeavesTimeForItsCaller(t *testing.T) {
+	runAfterSleep(t, func(t *testing.T, f *fixture) {
+		time.Sleep(time.Until(f.getTip().Time.Time()))
+		const delay = lightclient.DefaultMaxHeaderAge - 100*time.Millisecond
+		wasDescheduled := false
+		client, err := lightclient.New(lightclient.Config{
+			Genesis: f.network.Genesis, Gateways: newGateways(0, f.shards[0]), Witnesses: lightclient.NoWitnesses,
+			Now: func() time.Time {
+				caller, _, _, _ := runtime.Caller(1)
+				if !wasDescheduled && strings.HasSuffix(runtime.FuncForPC(caller).Name(), ".readBalance") {
+					wasDescheduled = true
+					time.Sleep(delay)
+					f.appendBlockAfter(delay)
+				}
+				return time.Now()
+			},
+		})
+		require.NoError(t, err)
+		balance, err := client.GetBalance(t.Context(), f.newToken(f.owner))
+		require.NoError(t, err)
+		require.Equal(t, *f.getTip(), balance.Header)
+	})
+}
+
 func TestSlowWitnessesCauseNoFurtherRequests(t *testing.T) {
 	runAfterSleep(t, func(t *testing.T, f *fixture) {
 		source := &mockProvider{Provider: f.shards[0]}

@@ -150,3 +150,28 @@ func TestOrderCommandsRefuseBadInputAndRepeatSafely(t *testing.T) {
 	user.runCommand("order", "approve", "bond.json", "--wallet", "officer.key")
 	user.requireFailure("not_owner", "order", "submit", "bond.json")
 }
+
+// The size does not depend on the keys, so the network needs neither this union nor this quorum.
+func TestRedemptionOrderWithoutRoomIsRefusedBeforeSigning(t *testing.T) {
+	const unionThreshold, room = 28, 13
+	user := newTerminal(t)
+	user.startDevnet("--shards", "1", "--gateways", "1")
+	firm := user.createWallet("firm.key", "0")
+	user.runCommand("union", "propose", "redeem.json", "--genesis", "net/genesis.json", "--shard", "0", "--nonce", "1",
+		"--redeem", firm, "--amount", "1000", "--reference", "SEPA-7802")
+	for index := range unionThreshold {
+		keyPath := fmt.Sprintf("union-%d.key", index)
+		user.runCommand("union", "new-key", keyPath)
+		user.runCommand("union", "approve", "redeem.json", "--key", keyPath)
+	}
+	propose := []string{"order", "propose", "consent.json", "--account", firm, "--nonce", "1", "--redeem", "redeem.json"}
+	user.requireFailure(fmt.Sprint("has room for ", room), propose...)
+	user.requireFailure("has room for", append(propose, "--approvals", fmt.Sprint(room+1))...)
+	user.runCommand(append(propose, "--approvals", fmt.Sprint(room))...)
+	for index := range room {
+		walletPath := fmt.Sprintf("officer-%d.key", index)
+		user.runCommand("wallet", "new", "--address", firm, "--wallet", walletPath)
+		user.runCommand("order", "approve", "consent.json", "--wallet", walletPath)
+	}
+	user.requireFailure("the submission is rejected", "order", "submit", "consent.json")
+}

@@ -64,6 +64,7 @@ func announceOperation(ctx context.Context, run walletRun, operation protocol.Op
 
 // executeOperation prints the result of operation, and returns an error unless it is settled.
 func executeOperation(ctx context.Context, run walletRun, operation protocol.Operation, nextStep string) error {
+	ctx = run.account.StartCall(ctx)
 	key, err := announceOperation(ctx, run, operation)
 	if err != nil {
 		return err

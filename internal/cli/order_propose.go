@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 func newOrderProposeCommand(wallet *walletFlags) *cobra.Command {
@@ -37,16 +40,13 @@ func newOrderProposeCommand(wallet *walletFlags) *cobra.Command {
 	addTextFlag(command, "recovery-key", &keys.RecoveryKey, "the recovery `key` that goes with --single-key (default: none)")
 	resolutionPaths := flags.StringArray("redeem", nil, "consent to the union's redemption in this `file` (repeatable, for its copies)")
 	flags.Bool("cancel", false, "only use up --nonce, so that no other order can")
+	approvalCount := flags.Int("approvals", protocol.MaxQuorumKeys,
+		"the `number` of the account's approvals for which the order must have room; lower it for a --redeem with over 25 of the union's")
 	constrainOrderFlags(command)
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		for _, pair := range [][2]string{{"reference", "pay"}, {"operating-key", "quorum-key"}, {"recovery-key", "single-key"}} {
-			if flags.Changed(pair[0]) && !flags.Changed(pair[1]) {
-				return fmt.Errorf("--%s needs --%s", pair[0], pair[1])
-			}
-		}
 		network, err := wallet.loadNetwork()
-		if err != nil {
+		if err := cmp.Or(checkDependentFlags(command), err); err != nil {
 			return err
 		}
 		switch {
@@ -68,9 +68,38 @@ func newOrderProposeCommand(wallet *walletFlags) *cobra.Command {
 		default:
 			order.SetOperation(protocol.Operation{Kind: protocol.KindCancel})
 		}
+		if err := checkApprovalRoom(order, *approvalCount); err != nil {
+			return err
+		}
 		return proposeOrder(command, arguments[0], order, validity, network)
 	}
 	return command
+}
+
+// checkApprovalRoom fails unless an order with content and approvalCount approvals fits a transaction, whatever its expiry is.
+func checkApprovalRoom(content protocol.OrderContent, approvalCount int) error {
+	if approvalCount < 1 || approvalCount > protocol.MaxQuorumKeys {
+		return fmt.Errorf("--approvals is %d, expected 1 to %d", approvalCount, protocol.MaxQuorumKeys)
+	}
+	order := protocol.Order{OrderContent: content}
+	order.ValidUntil = math.MaxInt64
+	room := (protocol.MaxPayloadBytes - len(codec.Encode(&order))) / len(codec.Encode(&protocol.Approval{}))
+	if approvalCount > room {
+		return fmt.Errorf("the order has room for %d of the account's approvals, not for %d. If its threshold is at most %[1]d, "+
+			"pass that as --approvals. Otherwise pass --redeem only as many of the union's approvals as its threshold, "+
+			"or lower the account's threshold", room, approvalCount)
+	}
+	return nil
+}
+
+func checkDependentFlags(command *cobra.Command) error {
+	flags := command.Flags()
+	for _, pair := range [][2]string{{"reference", "pay"}, {"operating-key", "quorum-key"}, {"recovery-key", "single-key"}} {
+		if flags.Changed(pair[0]) && !flags.Changed(pair[1]) {
+			return fmt.Errorf("--%s needs --%s", pair[0], pair[1])
+		}
+	}
+	return nil
 }
 
 func constrainOrderFlags(command *cobra.Command) {

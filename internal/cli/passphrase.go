@@ -50,9 +50,19 @@ func (f *walletFlags) loadSecretWallet(command *cobra.Command) (walletfile.Walle
 
 // addEncryptFlag adds --encrypt, and returns the function that creates the wallet file and prints its address.
 func (f *walletFlags) addEncryptFlag(command *cobra.Command) func(walletfile.Wallet) error {
-	shouldEncrypt := command.Flags().Bool("encrypt", false, "encrypt the wallet file with a passphrase; --passphrase-file implies it")
+	shouldEncrypt := command.Flags().Bool("encrypt", false,
+		"encrypt the wallet file with a passphrase; --passphrase-file implies it (default: ask at a terminal)")
 	return func(wallet walletfile.Wallet) (err error) {
 		var passphrase string
+		if wallet.Key != nil && f.passphrasePath == "" && !command.Flags().Changed("encrypt") && isInteractive(command) {
+			passphrase, err = promptSecret(command, "Passphrase for the wallet file, or Enter for none")
+			if err == nil && passphrase != "" {
+				err = confirmPassphrase(command, passphrase, true)
+			}
+			if err != nil {
+				return err
+			}
+		}
 		if wallet.Key != nil && (*shouldEncrypt || f.passphrasePath != "") {
 			if passphrase, err = readNewPassphrase(command, passphraseFlag, f.passphrasePath); err != nil {
 				return err
@@ -93,15 +103,20 @@ func readNewPassphrase(command *cobra.Command, flagName, path string) (string, e
 	if err != nil {
 		return "", err
 	}
+	return passphrase, confirmPassphrase(command, passphrase, path == "")
+}
+
+// confirmPassphrase checks the length of a new passphrase, and asks for it again if isTyped.
+func confirmPassphrase(command *cobra.Command, passphrase string, isTyped bool) error {
 	if utf8.RuneCountInString(passphrase) < minPassphraseLength {
-		return "", fmt.Errorf("the new passphrase is too short, expected at least %d characters", minPassphraseLength)
+		return fmt.Errorf("the new passphrase is too short, expected at least %d characters", minPassphraseLength)
 	}
-	if path == "" {
+	if isTyped {
 		if repeated, err := promptSecret(command, "Repeat it"); err != nil || repeated != passphrase {
-			return "", cmp.Or(err, errors.New("the two passphrases differ"))
+			return cmp.Or(err, errors.New("the two passphrases differ"))
 		}
 	}
-	return passphrase, nil
+	return nil
 }
 
 // readPassphrase reads the file at path, which is the value of the flag flagName, or the terminal if path is empty.
@@ -141,6 +156,11 @@ func readTextFile(path string, maxBytes int64) (string, error) {
 }
 
 func isInputTerminal() bool { return term.IsTerminal(int(os.Stdin.Fd())) }
+
+// isInteractive reports whether a person runs command. A program captures its output or requests JSON.
+func isInteractive(command *cobra.Command) bool {
+	return isInputTerminal() && term.IsTerminal(int(os.Stdout.Fd())) && !isJSON(command)
+}
 
 // promptSecret reads one line from the terminal without echo, and restores the echo after an interrupt too.
 func promptSecret(command *cobra.Command, prompt string) (string, error) {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -19,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/client/sshagent"
 	"github.com/nalora/nalora/internal/cli/wallet/proxy"
 	"github.com/nalora/nalora/internal/httpserver"
@@ -29,6 +29,7 @@ import (
 
 const (
 	defaultProxyListen   = "127.0.0.1:7410"
+	legacyProxyTokenName = "proxy.token"
 	minProxyTokenBytes   = 16
 	maxProxyTokenBytes   = 16 << 10
 	maxProxyConnections  = 8192
@@ -64,7 +65,7 @@ Every request carries "Authorization: Bearer TOKEN". Whoever has the token can s
 		"a `file` with a bearer token that can only read, created if absent; repeatable")
 	command.Flags().StringVar(&options.requestLogPath, "request-log", "", "append one JSON line per request to this `file`")
 	command.Flags().StringVar(&options.tokenPath, "token-file", "",
-		"the `file` with the bearer token, created if absent (default: proxy.token in the state directory)")
+		"the `file` with the bearer token, created if absent (default: ADDRESS.proxy-token beside the wallet file)")
 	addDurationFlag(command, &options.timeout, "timeout", defaultWalletTimeout, "how long a request waits for the network")
 	return command
 }
@@ -83,19 +84,12 @@ func (o *proxyOptions) runProxy(command *cobra.Command) error {
 		return err
 	}
 	config := proxy.Config{Client: wallet.client, Account: wallet.account, Timeout: o.timeout}
-	tokenPath := cmp.Or(o.tokenPath, filepath.Join(wallet.stateDirectory, "proxy.token"))
-	if config.Token, err = loadOrCreateToken(tokenPath); err != nil {
+	if config.UpgradedAt, err = recordProxyUpgrade(wallet); err != nil {
 		return err
 	}
-	for _, path := range o.readTokenPaths {
-		token, err := loadOrCreateToken(path)
-		if err != nil {
-			return err
-		}
-		if token == config.Token {
-			return fmt.Errorf("--read-token-file %s has the token of --token-file, which can spend", path)
-		}
-		config.ReadTokens = append(config.ReadTokens, token)
+	tokenPath, err := o.loadTokens(command, wallet, &config)
+	if err != nil {
+		return err
 	}
 	if signer, isAgent := wallet.signer.(*sshagent.Signer); isAgent {
 		config.CheckKey = signer.CheckKey
@@ -126,6 +120,58 @@ func (o *proxyOptions) runProxy(command *cobra.Command) error {
 		return err
 	}
 	return serveUntilDone(command.Context(), listener, proxy.NewHandler(config))
+}
+
+// loadTokens sets the tokens of config, and returns the path of the one that can spend.
+func (o *proxyOptions) loadTokens(command *cobra.Command, wallet *openedWallet, config *proxy.Config) (tokenPath string, err error) {
+	if tokenPath = o.tokenPath; tokenPath == "" {
+		if tokenPath, err = filepath.Abs(o.selectDefaultTokenPath(command, wallet)); err != nil {
+			return "", err
+		}
+	}
+	if config.Token, err = loadOrCreateToken(tokenPath); err != nil {
+		return "", err
+	}
+	for _, path := range o.readTokenPaths {
+		token, err := loadOrCreateToken(path)
+		if err != nil {
+			return "", err
+		}
+		if token == config.Token {
+			return "", fmt.Errorf("--read-token-file %s has the token of --token-file, which can spend", path)
+		}
+		config.ReadTokens = append(config.ReadTokens, token)
+	}
+	return tokenPath, nil
+}
+
+// selectDefaultTokenPath keeps the token out of the state directory, which users share and copy as a cache. A token that an earlier
+// release has put there stays in use, because its callers read it.
+func (o *proxyOptions) selectDefaultTokenPath(command *cobra.Command, wallet *openedWallet) string {
+	defaultPath := filepath.Join(filepath.Dir(o.wallet.walletPath), wallet.account.GetAddress().String()+".proxy-token")
+	legacyPath := filepath.Join(wallet.stateDirectory, legacyProxyTokenName)
+	if _, err := os.Stat(legacyPath); err == nil {
+		command.PrintErrf("The state directory holds the token. Before you share the directory, move %s to %s.\n", legacyPath, defaultPath)
+		return legacyPath
+	}
+	return defaultPath
+}
+
+// recordProxyUpgrade returns the time at which a proxy first found the state directory as an earlier release left it, or the zero time.
+// Such a directory has a checkpoint without a height. It must be called before any request.
+func recordProxyUpgrade(wallet *openedWallet) (time.Time, error) {
+	path, checkpoints := filepath.Join(wallet.stateDirectory, "proxy.upgraded"), client.NewFileStore(wallet.stateDirectory)
+	network, shard := wallet.client.GetNetwork().ID, wallet.account.GetAddress().Shard
+	checkpoint, _ := checkpoints.LoadCheckpoint(network, shard) // The first request reports a damaged one.
+	if checkpoint != nil && checkpoints.LoadHeight(network, shard) == 0 {
+		if err := atomicfile.Create(path, nil, 0o600); err != nil && !errors.Is(err, fs.ErrExist) {
+			return time.Time{}, err
+		}
+	}
+	if info, err := os.Stat(path); err == nil {
+		return info.ModTime(), nil
+	}
+	return time.Time{}, nil
 }
 
 // openListener loads renewed certificates until the command ends.
@@ -161,7 +207,7 @@ func loadOrCreateToken(path string) (string, error) {
 		err = atomicfile.Create(path, []byte(rand.Text()+"\n"), 0o600)
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) { // Another proxy may have just created it.
-		return "", fmt.Errorf("token file: %w", err)
+		return "", fmt.Errorf("token file (see --token-file): %w", err)
 	}
 	content, err := readTextFile(path, maxProxyTokenBytes)
 	token := strings.TrimSpace(content)

@@ -5,9 +5,11 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -142,6 +144,33 @@ func TestAmbiguousKeyIsNotRefusedWhileItsPaymentCanBePending(t *testing.T) {
 	response := f.proxy.sendRequest(t, "/v1/payments", payment.Key, f.body)
 	f.signalNodes(f.network, syscall.SIGCONT, "validator-0-0")
 	require.Equal(t, "unavailable", response["code"])
+}
+
+func TestAmbiguousKeyIsNotRefusedUntilEarlierSigningsHaveExpired(t *testing.T) {
+	f, stateDirectory := newKeyFixture(t), t.TempDir()
+	f.runCommand("wallet", "balance", "--state", stateDirectory)
+	heightPaths, err := filepath.Glob(filepath.Join(stateDirectory, "*height*"))
+	require.NoError(t, err)
+	require.NotEmpty(t, heightPaths)
+	for _, path := range heightPaths { // Earlier releases stored none.
+		require.NoError(t, os.RemoveAll(path))
+	}
+	for _, expectedCode := range []string{"unavailable", "unavailable", "invalid_request"} {
+		if expectedCode == "invalid_request" {
+			upgradedAt := time.Now().Add(-client.DefaultValidity)
+			require.NoError(t, os.Chtimes(filepath.Join(stateDirectory, "proxy.upgraded"), upgradedAt, upgradedAt))
+		}
+		proxy := f.startProxy("--state", stateDirectory)
+		require.Equal(t, expectedCode, proxy.sendRequest(t, "/v1/payments", `"invoice"`, f.body)["code"])
+	}
+}
+
+func TestProxyCreatesNoTokenInItsStateDirectory(t *testing.T) {
+	f, stateDirectory := newKeyFixture(t), t.TempDir()
+	require.NotContains(t, f.startProxy("--state", stateDirectory).TokenFile, stateDirectory)
+	const legacyToken = "the token of an earlier release"
+	require.NoError(t, os.WriteFile(filepath.Join(stateDirectory, "proxy.token"), []byte(legacyToken), 0o600))
+	require.Equal(t, legacyToken, f.startProxy("--state", stateDirectory).token)
 }
 
 func TestBodyWithTwoReadingsIsRefused(t *testing.T) {

@@ -93,17 +93,23 @@ func fetchShardStatuses(ctx context.Context, connection *client.Client) (statuse
 
 // fetchState repeats its requests while the newest block is recent but the report shows no voting quorum. Either the
 // report lags a shard that has just resumed, or the shard has just stopped and no gateway has detected that yet.
+// Without a report, only a new block shows a quorum.
 func (s *shardStatus) fetchState(ctx context.Context, connection *client.Client) {
-	for deadline := time.Now().Add(quorumTimeout); ; time.Sleep(quorumPollInterval) {
+	for deadline, firstHeight := time.Now().Add(quorumTimeout), uint64(0); ; time.Sleep(quorumPollInterval) {
+		isLastAttempt := time.Now().After(deadline)
 		s.fetchHeader(ctx, connection)
+		firstHeight = cmp.Or(firstHeight, s.Height)
 		// A stall can end, or use up the timeout, while the header is fetched.
 		s.Report = fetchBestReport(context.WithoutCancel(ctx), connection, s.Shard)
 		switch {
 		case s.Report.showsStall(s.Height):
 			s.State, s.Error = shardStalled, cmp.Or(s.Error, "a gateway reports a stall")
-		case s.State != shardCertifying || !s.Report.lacksQuorum(s.Height):
-		case time.Now().Before(deadline) && ctx.Err() == nil:
+		case s.State != shardCertifying:
+		case s.Report == nil && s.Height > firstHeight, s.Report != nil && !s.Report.lacksQuorum(s.Height):
+		case !isLastAttempt && ctx.Err() == nil:
 			continue
+		case s.Report == nil:
+			s.State, s.Error = shardStale, fmt.Sprintf("no gateway returned its report, and no new block arrived in %s", quorumTimeout)
 		case s.Report.isReady():
 			s.State, s.Error = shardStalled, "a gateway reports that at most 2/3 of the stake is voting"
 		default:
@@ -114,7 +120,7 @@ func (s *shardStatus) fetchState(ctx context.Context, connection *client.Client)
 }
 
 func (s *shardStatus) fetchHeader(ctx context.Context, connection *client.Client) {
-	header, err := connection.GetHeader(ctx, s.Shard)
+	header, err := connection.GetNewestHeader(ctx, s.Shard)
 	if err != nil {
 		s.Error = err.Error()
 		return
@@ -125,7 +131,7 @@ func (s *shardStatus) fetchHeader(ctx context.Context, connection *client.Client
 		return
 	}
 	document := &checkpoint.Document
-	s.State = shardCertifying
+	s.State, s.Error = shardCertifying, ""
 	s.Height = header.Height
 	s.BlockTime = header.Time.Time()
 	s.Epoch = document.Epoch

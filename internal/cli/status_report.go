@@ -21,6 +21,12 @@ const (
 	maxReportBytes = 1 << 20
 )
 
+// directHTTPClient connects as the SDK does: without a proxy from the environment, and without following a redirect.
+var directHTTPClient = &http.Client{
+	Transport:     &http.Transport{},
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+}
+
 // gatewayReport is one gateway's view of its shard. No signature covers it.
 type gatewayReport struct {
 	URL         string             `json:"url"`
@@ -54,7 +60,7 @@ func fetchBestReport(ctx context.Context, connection *client.Client, shard proto
 }
 
 func fetchReport(ctx context.Context, network protocol.NetworkID, gateway client.Gateway) *gatewayReport {
-	service := api.NewGatewayServiceClient(http.DefaultClient, gateway.URL, connect.WithReadMaxBytes(maxReportBytes))
+	service := api.NewGatewayServiceClient(directHTTPClient, gateway.URL, connect.WithReadMaxBytes(maxReportBytes))
 	status, err := service.GetStatus(ctx, &api.GetStatusRequest{IncludeMembers: true})
 	if err != nil || status.GetNetworkId() != network.String() || status.GetHeader().GetShard() != uint32(gateway.Shard) {
 		return nil
@@ -93,9 +99,9 @@ func (r *gatewayReport) showsStall(verifiedHeight uint64) bool {
 	return r != nil && r.Height >= verifiedHeight && health.HasSeverity(r.Conditions, health.SeverityStall)
 }
 
-// lacksQuorum accepts a nil report. A verified block above the report's height proves a quorum.
+// lacksQuorum reports whether at most 2/3 of the stake votes. A verified block above the report's height proves a quorum.
 func (r *gatewayReport) lacksQuorum(verifiedHeight uint64) bool {
-	return r != nil && r.Height >= verifiedHeight && !protocol.IsQuorum(r.OnlineStake, r.TotalStake)
+	return r.Height >= verifiedHeight && !protocol.IsQuorum(r.OnlineStake, r.TotalStake)
 }
 
 func (r *gatewayReport) isReady() bool {

@@ -49,7 +49,7 @@ func requestFunds(ctx context.Context, faucetURL string, address protocol.Addres
 		return transfer.ID, err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	response, err := http.DefaultClient.Do(request)
+	response, err := directHTTPClient.Do(request)
 	if err != nil {
 		return transfer.ID, err
 	}

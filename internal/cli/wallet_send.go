@@ -203,10 +203,11 @@ func newWalletCancelCommand(flags *walletFlags) *cobra.Command {
 	addIdentityFlags(command, &payment, "the `name` of the payment", "the `nonce` of the payment")
 	command.MarkFlagsOneRequired("key", "nonce")
 	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) error {
+		ctx = run.account.StartCall(ctx)
 		currency := run.readCurrency(ctx)
 		var result client.Result
 		if payment.Key != "" {
-			result, _ = proxy.NewRequestKey(payment.Key).Cancel(ctx, run.account)
+			result, _ = proxy.NewRequestKey(payment.Key).Cancel(ctx, run.account, client.Callbacks{})
 		} else {
 			result, _ = run.account.CancelNonce(ctx, payment.Nonce)
 		}

@@ -7,9 +7,12 @@
 **Cause.** A payment that was signed from the stored signing state took any `fee_above_limit` for a sign that the stored fee was old. It could not tell that from a later rise, and ignored its caller's context. A client that signed from the stored state never read the tariff, so this held for all its payments. A first read of the fee that an outage delayed had the same effect.
 
 **Fix.** `findDefaultFeeLimit` is the one source of a default limit. It takes the verified fee only if that epoch had begun when the call started, and otherwise at most the fee that was known then. A signing with a new limit or expiry runs under the caller's context. After a client's first result, its state is that receipt's fee, until the epoch ends.
-Dropping the stored fee would be simpler, but adds a round trip to each payment of a phone. So a new client's first payment still signs the stored fee, which exceeds the fee in force if that has fallen. It can cost more than the fee at the call only if the fee rises again while the payment is pending, and never more than the account last paid.
+The stored fee has the end of its epoch, and is no limit after that. Otherwise a first payment could cost an earlier, higher fee, if the fee rose again while it was pending.
 
-**Cost.** A payment whose first read of the fee waits across an epoch boundary can be refused once.
+**Cost.** A payment whose first read of the fee waits across an epoch boundary can be refused once. A new client's first payment in an epoch takes one more request, unless it has a `MaxFee`, as the page's have.
 
 **Test.** `TestPendingPaymentKeepsItsDefaultFeeLimit`, `TestStoredFeeIsNoLimitAfterALowerOneWasPaid` and `TestFeeThatRisesInAnOutageIsNoDefaultLimit` in `client`.
 The reproducer was adapted to block only submissions, because a proxy now signs nothing while no gateway responds.
+`TestStoredFeeOfAnEarlierEpochIsNoLimit` covers the stored fee.
+
+**After an independent test of the fix.** The proxy checked the key before it called `Pay`, so a rise during that check counted as earlier than the call. `Account.StartCall` now records the start where a request arrives: in the proxy, the npm package and the commands (`TestProxyKeepsTheFeeLimitOfTheRequestsArrival`).

@@ -7,7 +7,8 @@
 **Cause.** The check of a header's age accepted every negative age, while block time advanced by 1 µs per block.
 
 **Fix.** For a header that is more than 3 s ahead, heights replace times. The client asks all gateways for their height, and a balance is current only under a higher header. Waiting for one gateway's height to rise is not enough, since a dishonest one can replay old headers in order. A height is also stale 10 s after the client first accepted it, which covers feeds.
-When real time reaches the block time, an old header looks current to a new client for 13 s. Nothing in that header tells it from a true recent one.
+When real time reaches the block time, nothing in an old header tells it from a recent one. The gateway knows when it arrived, and refuses to serve a balance under it (`TestViewThatOnlyLooksCurrentIsWithheld`).
+A dishonest gateway can still serve it for 13 s. That needs a quorum with wrong clocks too, and only a wait for a new block in every read would exclude it.
 
 **Cost.** While block time is ahead, or the local clock is over 3 s slow, a read asks every gateway at most each 5 s and then waits for the next block, up to 1 s on an idle shard.
 

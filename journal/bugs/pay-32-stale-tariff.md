@@ -11,3 +11,5 @@
 **Cost.** One read in each epoch, and up to ten a second while an epoch is overdue and payments lack `MaxFee`.
 
 **Test.** `TestIdleClientReadsTheFeeOfANewEpoch` in `client`.
+
+**A lagging gateway.** A new client took its fee from one gateway at any age. If that fee's epoch ended over 10 s ago, it now asks the others too, for up to 1 s (`TestNewClientIgnoresTheFeeOfALaggingGateway`).

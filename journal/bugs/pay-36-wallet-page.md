@@ -7,7 +7,8 @@
 **Cause.** Each decision used one source at one moment: the history when the review opened, the last block's time, the entry count of the last balance, or the payment's own response. Each retry also left its predecessor running.
 
 **Fix.** The warning uses the stored intents too, and is rendered on every change. Under a stale balance, the validity counts from the local clock, unless the gateways report an earlier time. A repeated `pay` waits for the pending transfer. A credit must be later than the request by block time, or later than the next balance if the page was not current. A debit is stored with its intent, and one in the history counts too.
-A payment that is made offline straight after a long sleep can still expire at once, at no cost: the page cannot tell sleep from a clock that was set.
+The page cannot tell sleep from a clock that was set, so after either it refuses a payment until it has verified a balance.
+An independent test of the fix found that a stale balance still dated a request too early. Only a balance that shows no stall dates it now.
 
 **Cost.** None.
 

@@ -1,6 +1,7 @@
 // What the wallet page has verified about its account. Send decides from this state, so it needs no request.
 
 import type { Balance, Currency, Entry, Tariff, Wallet } from "../src/index.js";
+import { NaloraError } from "../src/types.js";
 import { localizeAmount } from "./input.js";
 import type { Intent } from "./intents.js";
 import type { Payer, Progress } from "./payer.js";
@@ -9,6 +10,10 @@ import type { AmountFormatter } from "./text.js";
 const pageEntryCount = 20;
 /** After a larger step of the local clock during a refresh, its reported offset may be outdated. */
 const maxClockStepMs = 1000;
+/** The light client's bound on the age of a current balance. */
+const maxHeaderAgeMs = 10_000;
+/** A longer sleep since the last verified balance would take too much of a payment's validity. */
+const maxSleepMs = 5 * 60_000;
 
 /** The last verified state, which the page shows until it has verified a new one. No payment is decided from it. */
 export interface Snapshot {
@@ -31,8 +36,8 @@ export function loadSnapshot(storageKey: string): Snapshot | undefined {
 }
 
 export class AccountState {
-  /** The newest verified balance, and the tariff that the page shows with it. verifiedAt is a performance.now(). */
-  verified?: { balance: Balance; tariff: Tariff; verifiedAt: number };
+  /** The newest verified balance, and the tariff that the page shows with it. verifiedAt is a performance.now(), and localOffsetMs was Date.now() minus that. */
+  verified?: { balance: Balance; tariff: Tariff; verifiedAt: number; isStalled: boolean; localOffsetMs: number };
   snapshot?: Snapshot;
   /** Why the newest refresh failed. */
   error?: unknown;
@@ -74,11 +79,14 @@ export class AccountState {
       this.#blockTimeOffsetMs = Math.max(this.#blockTimeOffsetMs, balance.time.getTime() - performance.now());
       const isClockSteady = Math.abs(Date.now() - performance.now() - localOffsetMs) < maxClockStepMs;
       this.#resumeTimeOffsetMs = balance.isStale && isClockSteady ? localOffsetMs - Math.max(0, balance.clockOffsetMs ?? 0) : -Infinity;
+      const gatewayAgeMs = Date.now() - (balance.clockOffsetMs ?? 0) - balance.time.getTime();
       const tariff = await this.#wallet.getTariff();
       if (this.verified === undefined) {
         performance.measure("balance", { start: startedAt });
       }
-      this.verified = { balance, tariff, verifiedAt: performance.now() };
+      // A fast clock makes every balance stale, so the gateways' clocks decide whether it shows a stall.
+      const isStalled = balance.isStale && (balance.clockOffsetMs === undefined || (isClockSteady && gatewayAgeMs > maxHeaderAgeMs));
+      this.verified = { balance, tariff, verifiedAt: performance.now(), isStalled, localOffsetMs };
       this.#includedNames = new Set(included.map((intent) => intent.name));
       this.error = undefined;
       this.#saveSnapshot();
@@ -137,6 +145,12 @@ export class AccountState {
     return Math.floor(Math.max(this.#blockTimeOffsetMs, this.#resumeTimeOffsetMs) + performance.now());
   }
 
+  /** Reports whether estimateBlockTime may be far behind: performance.now() stands still in sleep, and no refresh can correct it now. */
+  hasSleptOffline(): boolean {
+    const sleepMs = Date.now() - performance.now() - (this.verified?.localOffsetMs ?? Infinity);
+    return sleepMs > maxSleepMs && (!navigator.onLine || this.error !== undefined);
+  }
+
   /** Returns the entry that used the key of intent, if the page has read it. */
   findEntry(intent: Intent): Entry | undefined {
     const key = "terms" in intent ? intent.terms.key : intent.key;
@@ -147,7 +161,8 @@ export class AccountState {
   /** Is Payer.getProgress, with a debit that only the history shows. */
   getProgress(intent: Intent): Progress {
     const progress = this.#payer.getProgress(intent);
-    return { ...progress, isDebited: progress.isDebited || this.findEntry(intent)?.kind === "debit" };
+    const isKeyRefused = this.error instanceof NaloraError && this.error.code === "key_refused";
+    return { ...progress, isKeyRefused, isDebited: progress.isDebited || this.findEntry(intent)?.kind === "debit" };
   }
 
   /** Returns the minor units that stored intents can still subtract from the verified balance. */

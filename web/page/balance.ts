@@ -28,7 +28,7 @@ export function renderBalance({ verified, snapshot, error, formatAmount }: Accou
   const { amount, isStale, time, epoch, height, exists, clockOffsetMs } = verified.balance;
   if (!isStale) {
     showText("proof", "Verified just now", "verified");
-  } else if (clockOffsetMs === undefined) {
+  } else if (verified.isStalled) {
     showText("proof", `Verified as of ${formatTime(time)}. The network has confirmed nothing since then, so payments are delayed.`, "pending");
   } else {
     showText("proof", `Verified as of ${formatTime(time)}.`, "pending");

@@ -12,6 +12,8 @@ export interface Progress {
   hasFailed?: boolean;
   /** That of the newest attempt. */
   refusalCode?: string;
+  /** The gateways refuse to read the account for the wallet's key. */
+  isKeyRefused?: boolean;
 }
 
 export class Payer {

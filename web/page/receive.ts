@@ -25,13 +25,15 @@ export function startReceivePanel(network: PageNetwork, address: string, account
   let outdated = account.verified;
   /** The block time up to which credits precede the request. */
   let requestedAt: number | undefined;
+  /** A lower bound of requestedAt. The next balance can be from a gateway that lags. */
+  let earliestRequestedAt = -Infinity;
   let [rendered, renderedAt] = [account.verified, 0];
   const renderCredit = () => {
     if (account.verified !== rendered) {
       [rendered, renderedAt] = [account.verified, Date.now()]; // Unlike performance.now(), it advances while the device sleeps.
     }
-    if (account.verified !== outdated) {
-      requestedAt ??= account.verified?.balance.time.getTime();
+    if (account.verified !== outdated && account.verified?.isStalled === false) {
+      requestedAt ??= Math.max(earliestRequestedAt, account.verified.balance.time.getTime());
     }
     const earlierEntryCount = outdated?.balance.entryCount ?? 0;
     const credit = account.entries.find(({ kind, sequence, time }) => kind === "credit" && sequence > earlierEntryCount && time.getTime() > (requestedAt ?? Infinity));
@@ -41,7 +43,8 @@ export function startReceivePanel(network: PageNetwork, address: string, account
   const updateLink = () => {
     outdated = account.verified; // An earlier credit must not appear as the payment of a new request.
     const isCurrent = outdated?.balance.isStale === false && navigator.onLine && Math.abs(Date.now() - renderedAt) < maxBalanceAgeMs;
-    requestedAt = isCurrent ? account.estimateBlockTime() : undefined;
+    earliestRequestedAt = account.estimateBlockTime();
+    requestedAt = isCurrent ? earliestRequestedAt : undefined;
     renderCredit();
     showText("receive-status", "");
     try {

@@ -4,7 +4,7 @@ import type { Tariff, Wallet } from "../src/index.js";
 import type { AccountState } from "./account.js";
 import { findElement, findInput, handleSubmit, selectElement, showMessage, showText } from "./dom.js";
 import { InputError, formatInput, normalizeAddress, parseAmount, parseLink, parseReference } from "./input.js";
-import { type IntentStore, paymentValidityMs } from "./intents.js";
+import { type Intent, type IntentStore, paymentValidityMs } from "./intents.js";
 import type { Payer } from "./payer.js";
 import { type Message, describeIntent, describeIntentState, formatError, formatTime, shortenAddress } from "./text.js";
 
@@ -35,6 +35,10 @@ export class SendForm {
   #result: string | Message = { text: "" };
   /** That of the dialog, while it is open. */
   #review?: Review;
+  /** What the last payment link has put into each input. */
+  readonly #linkValues = new Map<string, string>();
+  /** The names of the intents that this tab has seen pending. One that has failed stays until the next confirmation. */
+  readonly #watchedNames = new Set<string>();
 
   constructor(services: SendServices) {
     this.#services = services;
@@ -58,8 +62,8 @@ export class SendForm {
       }
       this.#dialog.close();
       findInput("recipient").value = request.recipient;
-      findInput("amount").value = request.amount === undefined ? "" : formatInput(request.amount, this.#getTariff().currency, navigator.language);
-      findInput("reference").value = request.reference;
+      this.#applyLinkValue("amount", request.amount === undefined ? "" : formatInput(request.amount, this.#getTariff().currency, navigator.language));
+      this.#applyLinkValue("reference", request.reference);
       this.#setResult({ text: "A payment link filled this form. Nothing is paid until you review and confirm it." });
     } catch (error) {
       this.#form.reset();
@@ -67,6 +71,15 @@ export class SendForm {
     }
     selectElement("payment");
     return true;
+  }
+
+  /** An empty value keeps what the payer has typed, but not what another link has filled in. */
+  #applyLinkValue(inputId: string, value: string): void {
+    const input = findInput(inputId);
+    if (value !== "" || input.value === this.#linkValues.get(inputId)) {
+      input.value = value;
+    }
+    this.#linkValues.set(inputId, value);
   }
 
   /** Starts to pay the intents that this or another tab has stored. */
@@ -152,8 +165,7 @@ export class SendForm {
 
   /** Another tab can pay while the review is open, so every rendering repeats this. */
   #renderWarning(review: Review): void {
-    const { verified } = this.#services.account;
-    const isStalled = verified?.balance.isStale && verified.balance.clockOffsetMs === undefined;
+    const isStalled = this.#services.account.verified?.isStalled;
     const delayWarning = isStalled || !navigator.onLine ? "Payments are delayed now. If this one expires before it is confirmed, it costs nothing." : "";
     const warning = `${this.#warnOfRepeat(review)} ${delayWarning}`.trim();
     if (warning !== "" && findElement("review-warning").textContent === "") {
@@ -190,6 +202,9 @@ export class SendForm {
       if (this.#getTariff().fee !== fee) {
         throw new InputError(`The fee has changed to ${account.formatAmount(this.#getTariff().fee)}. Review the payment again.`);
       }
+      if (account.hasSleptOffline()) {
+        throw new InputError("This device has slept or its clock was set, so the payment could expire at once. Go online, and review it again.");
+      }
       this.#checkBalance(amount);
       const terms = { key, recipient, amount: String(amount), reference, maxFee: String(fee), validUntil: account.estimateBlockTime() + paymentValidityMs };
       store.queueIntent(terms, `${account.formatAmount(amount)} to ${shortenAddress(recipient)}`);
@@ -197,6 +212,8 @@ export class SendForm {
       return this.#reportRefusal(error instanceof InputError ? error : new Error(`The browser could not store the payment: ${formatError(error)}`));
     }
     this.#form.reset();
+    this.#linkValues.clear();
+    this.#watchedNames.clear();
     this.#setResult(key);
     findElement("result").scrollIntoView({ block: "nearest" });
     void this.syncIntents();
@@ -229,6 +246,7 @@ export class SendForm {
     }
     const pending = payer.intents.filter((intent) => intent.outcome === undefined && intent !== formIntent).map(describeIntent);
     showText("pending", pending.length === 0 ? "" : `Already being paid: ${pending.join("; ")}. This form makes another payment.`, "pending");
+    this.#renderFailures(formIntent);
     if (this.#dialog.open && this.#review !== undefined) {
       this.#renderWarning(this.#review);
     }
@@ -237,6 +255,17 @@ export class SendForm {
       showText("unit", verified.tariff.currency?.code ?? "minor units");
       showText("cost", this.#describeCost(verified.tariff.fee));
     }
+  }
+
+  /** Reports the payments other than that of the form which have ended unpaid while this tab was open. */
+  #renderFailures(formIntent?: Intent): void {
+    const { account, payer } = this.#services;
+    payer.intents.filter(({ outcome }) => outcome === undefined).forEach(({ name }) => this.#watchedNames.add(name));
+    const failures = payer.intents.filter((intent) => intent !== formIntent && this.#watchedNames.has(intent.name)).flatMap((intent) => {
+      const { label, text, state } = describeIntentState(intent, account.getProgress(intent), account.formatAmount);
+      return state === "failed" ? [`${label}: ${describeIntent(intent)}. ${text}`] : [];
+    });
+    showText("failures", failures.join(" "), "failed");
   }
 
   #describeCost(fee: bigint): string {

@@ -44,6 +44,9 @@ export function explainReadError(error: unknown): string {
   if (!navigator.onLine) {
     return "You are offline.";
   }
+  if (code === "key_refused") {
+    return "The network refuses this wallet's key. If the key was replaced on another device, use the new one.";
+  }
   return code === "unconfirmed" ? "Too few independent servers confirm the network's state." : "The network gives no valid answer.";
 }
 
@@ -79,6 +82,10 @@ export function describeIntentState({ outcome }: Intent, progress: Progress, for
   if (outcome === undefined) {
     if (progress.isDebited) {
       return { label: "On its way", text: "The money has left your account and will reach the recipient. You need not do anything.", state: "pending" };
+    }
+    if (progress.isKeyRefused) {
+      const text = "The network refuses this wallet's key, so this page cannot tell whether it was paid. Check the account with its new key before you send it again.";
+      return { label: "Unknown", text, state: "failed" };
     }
     const delay = navigator.onLine ? (progress.hasFailed ? "The network has not confirmed it yet." : "") : "You are offline.";
     const explanation = refusalExplanations[progress.refusalCode ?? ""] ?? delay;

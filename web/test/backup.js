@@ -78,6 +78,7 @@ void test("the words of a command line wallet restore it in the page, also after
 
     runWalletCommand("first.key", ["fund", "1000"]);
     runWalletCommand("first.key", ["rotate-key", join(dirname(networkPath), "next.key")]);
+    await waitForText(page, "proof", "The network refuses this wallet's key");
     await page.click("#backup-tab");
     await page.click("#replace");
     await Promise.all([page.waitForEvent("load"), restoreWallet(page, nextPhrase, address)]);

@@ -1,8 +1,8 @@
-// Usage: node delays.js PAGE_URL NODES_JSON. The network is that of page.js with long epochs. The last test pauses its validators.
+// Usage: node delays.js PAGE_URL NODES_JSON. The network is that of page.js with long epochs. The last tests pause its validators.
 
 import assert from "node:assert/strict";
 import { describe } from "node:test";
-import { openTab, readAddress, requestFunds, reviewPayment, sendPayment, submitRequests, waitForText } from "./browser.js";
+import { openFundedPage, openTab, readAddress, requestFunds, reviewPayment, sendPayment, submitRequests, waitForText } from "./browser.js";
 import { isGatewayUrl, pageUrl, testWithLatency } from "./latency.js";
 
 /** @type {{ name: string, pid: number }[]} */
@@ -32,6 +32,50 @@ void describe("lost and late responses", { concurrency: 2 }, () => {
     await requestFunds(pageUrl, await readAddress(page), 1000n);
     await waitForText(page, "received", "Received 10.00 EUR");
   });
+
+  testWithLatency("a link without an amount keeps the typed one, and erases that of another link", async (page, payee) => {
+    const network = await (await fetch(`${pageUrl}network.json`)).json();
+    const pasteLink = (/** @type {Record<string, string>} */ fields) =>
+      page.fill("#recipient", `${pageUrl}#${new URLSearchParams({ to: payee.address, network: network.id, ...fields })}`);
+    await page.fill("#amount", "100");
+    await pasteLink({});
+    await waitForText(page, "result", "A payment link filled this form");
+    assert.equal(await page.inputValue("#amount"), "100");
+    await pasteLink({ amount: "700" });
+    assert.notEqual(await page.inputValue("#amount"), "100");
+    await pasteLink({});
+    assert.equal(await page.inputValue("#amount"), "");
+  });
+
+  testWithLatency("a payment after a sleep without a network is refused before it is stored", async (page, payee) => {
+    await page.context().setOffline(true);
+    await waitForText(page, "proof", "You are offline");
+    await page.evaluate(() => {
+      const getTime = Date.now;
+      Date.now = () => getTime() + 3_600_000; // performance.now() stands still in sleep.
+    });
+    await sendPayment(page, payee.address, "1");
+    await waitForText(page, "result", "Not sent, and nothing was charged. This device has slept");
+  });
+
+  testWithLatency("a payment without a response holds no more requests after 8 minutes than there are gateways", async (page, payee) => {
+    const requests = await page.evaluateHandle(() => {
+      const [originalFetch, requests] = [fetch, { openCount: 0 }];
+      window.fetch = (url, request) => !String(url).includes("/v1/transfer?") ? originalFetch(url, request) : new Promise((_, reject) => {
+        requests.openCount++;
+        request?.signal?.addEventListener("abort", () => reject(new Error(`aborted, with ${--requests.openCount} left`)));
+      });
+      return requests;
+    });
+    await sendPayment(page, payee.address, "1");
+    await page.waitForFunction(({ openCount }) => openCount > 0, requests);
+    for (let step = 0; step < 24; step++) {
+      await page.clock.fastForward(20_000);
+      await page.waitForTimeout(100);
+    }
+    const { openCount } = await requests.jsonValue();
+    assert.ok(openCount <= 3, `${openCount} requests are open`);
+  }, (page, pageUrl) => page.clock.install().then(() => openFundedPage(page, pageUrl)));
 
   testWithLatency("a debit whose response is lost counts once, and is still known after a reload", async (page, payee) => {
     await page.route(submitRequests, (route) => route.fetch().then(() => route.abort()).catch(() => {}));
@@ -67,3 +111,13 @@ testWithLatency("a payment that is made late in a stall is valid for 10 minutes 
     signalValidators("SIGCONT");
   }
 });
+
+testWithLatency("a stall is reported under a clock that is 6 s ahead", async (page) => {
+  await waitForText(page, "clock", "seconds ahead");
+  signalValidators("SIGSTOP");
+  try {
+    await waitForText(page, "proof", "payments are delayed");
+  } finally {
+    signalValidators("SIGCONT");
+  }
+}, (page, pageUrl) => page.clock.setSystemTime(Date.now() + 6000).then(() => openFundedPage(page, pageUrl)));

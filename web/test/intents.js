@@ -172,6 +172,7 @@ void describe("payment intents", { concurrency: 3 }, () => {
     await expireIntents(page.context());
     await page.goto(pageUrl);
     await waitForRows(page, [/−1\.00 EUR\s+Paid/, fundingRow, /2\.00 EUR\s+Expired.*The amount was not paid\. No fee was charged/]);
+    await waitForText(page, "failures", /^Expired: 2\.00 EUR/);
     await waitForText(page, "balance", "9,998.90 EUR");
   });
 

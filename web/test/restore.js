@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { describe } from "node:test";
-import { openFundedPage, readAddress, runInBrowser, waitForText } from "./browser.js";
+import { openFundedPage, openTab, readAddress, requestFunds, runInBrowser, waitForText } from "./browser.js";
 import { isGatewayUrl, pageUrl, testWithLatency } from "./latency.js";
 
 /** @typedef {import("playwright-core").Page} Page */
@@ -19,6 +19,16 @@ await runInBrowser(async (page) => {
 async function submitOtherPhrase(page) {
   await page.fill("#restore-phrase", other.phrase);
   await page.click("#restore-submit");
+}
+
+/** @type {(page: Page, whileTyping?: () => Promise<void>) => Promise<void>} */
+async function restoreOverEmptyAccount(page, whileTyping) {
+  await page.click("#backup-tab");
+  await page.click("#replace");
+  await whileTyping?.();
+  await submitOtherPhrase(page);
+  await waitForText(page, "restore-status", "already has another wallet, which has no backup");
+  await Promise.all([page.waitForEvent("load"), page.click("#restore-confirm")]);
 }
 
 void describe("restoring", { concurrency: 2 }, () => {
@@ -45,6 +55,24 @@ void describe("restoring", { concurrency: 2 }, () => {
     await earlierTab.click("#welcome-restore");
     await openFundedPage(page, pageUrl);
   });
+
+  testWithLatency("a restore from another shard's empty account keeps the funded wallet reachable", async (page) => {
+    const address = await readAddress(page);
+    await page.goto(`${pageUrl}?shard=1`);
+    await restoreOverEmptyAccount(page);
+    await waitForText(page, "wallet-list", address);
+  });
+
+  testWithLatency("money that arrives while words are typed, or in another tab afterwards, stays reachable", async (page) => {
+    const address = await readAddress(page);
+    const restoringTab = await openTab(page, pageUrl);
+    await restoreOverEmptyAccount(restoringTab, () => requestFunds(pageUrl, address, 100n));
+    await waitForText(restoringTab, "wallet-list", address);
+    await requestFunds(pageUrl, address, 200n);
+    await page.reload();
+    await Promise.all([page.waitForEvent("load"), page.click("#wallet-list button")]);
+    await waitForText(page, "balance", "3.00 EUR");
+  }, (page) => page.goto(pageUrl).then(() => page.click("#create")));
 
   /** @type {() => void} */
   let releaseRequests;

@@ -12,6 +12,8 @@ import (
 	"syscall/js"
 	"time"
 
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/sdk/jsbridge"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
@@ -91,6 +93,8 @@ var (
 
 // classifyError returns an ErrorCode of web/src/types.ts.
 func classifyError(err error) string {
+	refusal, isRefusal := errors.AsType[*client.RefusalError](err)
+	_, isClockWrong := errors.AsType[*client.ClockError](err)
 	switch _, isHalted := errors.AsType[*lightclient.ConflictError](err); {
 	case isHalted:
 		return "conflict"
@@ -98,6 +102,8 @@ func classifyError(err error) string {
 		return "invalid_input"
 	case errors.Is(err, lightclient.ErrUnconfirmed):
 		return "unconfirmed"
+	case isRefusal && refusal.Code == api.RefusalCode_REFUSAL_CODE_INVALID_TOKEN && !isClockWrong:
+		return "key_refused"
 	}
 	return "unavailable"
 }

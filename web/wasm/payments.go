@@ -110,6 +110,7 @@ func (w *wallet) generateKey(ctx context.Context, _ struct{}, _ func()) (any, er
 
 // pay fails only before anything is sent. Later errors are the reason of a result, which holds the key.
 func (w *wallet) pay(ctx context.Context, request paymentRequest, notifyDebited func()) (any, error) {
+	ctx = w.account.StartCall(ctx)
 	payment, err := w.preparePayment(ctx, request)
 	if err != nil {
 		return nil, err
@@ -156,6 +157,7 @@ func (w *wallet) cancelKey(ctx context.Context, key string, _ func()) (any, erro
 }
 
 func (w *wallet) signPayment(ctx context.Context, request paymentRequest, _ func()) (any, error) {
+	ctx = w.account.StartCall(ctx)
 	payment, err := w.preparePayment(ctx, request)
 	if err != nil {
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/receiptstore"
+	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -48,11 +49,22 @@ func (s *Service) proveAccountAt(ctx context.Context, token *protocol.ReadToken,
 	return s.config.Follower.ProveAccount(ctx, token)
 }
 
+// hidesAge reports whether a client would take view for current, although it may not be. A block from before the process started
+// can precede one that the gateway served and lost in a crash. A block whose time was ahead looks recent when real time reaches it.
+func (s *Service) hidesAge(view *follower.View, now time.Time) bool {
+	blockTime := view.Tip.Header.Time.Time()
+	return now.Sub(blockTime).Abs() <= lightclient.DefaultMaxHeaderAge &&
+		(blockTime.Before(s.startedAt) || now.Sub(view.ArrivedAt) > lightclient.DefaultMaxHeaderAge)
+}
+
 // GetAccount implements api.GatewayServiceHandler.
 func (s *Service) GetAccount(ctx context.Context, request *api.GetAccountRequest) (*api.GetAccountResponse, error) {
 	token, err := s.verifyToken(ctx, request.GetToken(), protocol.ScopeBalance)
 	if err != nil {
 		return nil, err
+	}
+	if s.waitForView(ctx, func(view *follower.View) bool { return !s.hidesAge(view, time.Now()) }) == nil {
+		return nil, fmt.Errorf("%w: it has received no recent block", errNotCaughtUp)
 	}
 	checkpointHeight := request.GetCheckpointHeight()
 	state, err := s.proveAccountAt(ctx, token, max(checkpointHeight, request.GetMinHeight()))

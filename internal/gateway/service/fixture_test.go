@@ -109,6 +109,7 @@ func newLaggingFixture(t *testing.T, changes ...func(*ledgertest.Options)) *fixt
 		GetHealth:       func() *health.Summary { return cmp.Or(f.health.Load(), &fixtureHealth) },
 		FindEpochChange: func(context.Context, protocol.ShardID, uint64) *protocol.EpochChange { return nil },
 	})
+	f.service.startedAt = options.Time.Time() // The blocks do not follow the clock.
 	mux := http.NewServeMux()
 	f.service.RegisterHandlers(mux)
 	limiter, err := httplimit.New(httplimit.Config{

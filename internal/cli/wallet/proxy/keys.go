@@ -112,7 +112,8 @@ func (k RequestKey) Check(ctx context.Context, account *client.Account) error {
 
 // CheckPayment is Check for a payment, which outlasts an outage of the gateways. A caller responds to the refusal of an ambiguous
 // key with another encoding, so that refusal waits for a new block, in which a pending payment of an earlier release would execute.
-func (k RequestKey) CheckPayment(ctx context.Context, account *client.Account) error {
+// After upgradedAt it also needs a block in which every signing of that release has expired, since one can wait in a gateway's pool.
+func (k RequestKey) CheckPayment(ctx context.Context, account *client.Account, upgradedAt time.Time) error {
 	err := k.Check(ctx, account)
 	for client.IsOutage(err) && failover.Sleep(ctx, outageRetryDelay) {
 		err = k.Check(ctx, account)
@@ -120,7 +121,12 @@ func (k RequestKey) CheckPayment(ctx context.Context, account *client.Account) e
 	if k.ambiguity == "" || !errors.Is(err, protocol.ErrInvalidPaymentKey) {
 		return err
 	}
-	if _, err := account.AwaitBalance(ctx); err != nil {
+	balance, err := account.AwaitBalance(ctx)
+	if expiry := upgradedAt.Add(client.DefaultValidity); err == nil && !balance.Header.Time.Time().After(expiry) {
+		err = fmt.Errorf("the key %s, and a signing from before the proxy's upgrade can execute until %s",
+			k.ambiguity, expiry.UTC().Format(time.RFC3339))
+	}
+	if err != nil {
 		return fmt.Errorf("a payment under the key %q may be pending, so repeat the request unchanged: %w", k.Name, err)
 	}
 	if err = k.Check(ctx, account); errors.Is(err, protocol.ErrInvalidPaymentKey) {
@@ -129,12 +135,13 @@ func (k RequestKey) CheckPayment(ctx context.Context, account *client.Account) e
 	return err
 }
 
-// Cancel is Account.CancelKey after Check.
-func (k RequestKey) Cancel(ctx context.Context, account *client.Account) (client.Result, error) {
+// Cancel is Account.CancelWithCallbacks after Check.
+func (k RequestKey) Cancel(ctx context.Context, account *client.Account, callbacks client.Callbacks) (client.Result, error) {
+	ctx = account.StartCall(ctx)
 	if err := k.Check(ctx, account); err != nil {
 		return client.Result{Err: err}, err
 	}
-	return account.CancelKey(ctx, k.Name)
+	return account.CancelWithCallbacks(ctx, client.Payment{Key: k.Name}, callbacks)
 }
 
 // LookUp is Account.LookUpKey. It replaces client.ErrNotFound with the refusal of Check, if there is one.

@@ -83,7 +83,8 @@ func (s *server) handlePayment(ctx context.Context, request *http.Request) (stat
 	} else if err != nil {
 		return 0, nil, newInvalidRequestError(err)
 	}
-	if err := key.CheckPayment(ctx, s.Account); err != nil {
+	ctx = s.Account.StartCall(ctx)
+	if err := key.CheckPayment(ctx, s.Account, s.UpgradedAt); err != nil {
 		return 0, nil, err
 	}
 	ctx, onDebited := s.credits.limitWait(ctx)
@@ -141,7 +142,8 @@ func (s *server) handleKeyCancellation(ctx context.Context, request *http.Reques
 	if err = cmp.Or(err, decodeRequest(request, &struct{}{})); err != nil {
 		return 0, nil, err
 	}
-	return newResultResponse(key.Cancel(ctx, s.Account))
+	ctx, onDebited := s.credits.limitWait(ctx)
+	return newResultResponse(key.Cancel(ctx, s.Account, client.Callbacks{OnDebited: onDebited}))
 }
 
 func parseNonce(request *http.Request, limit uint64) (uint64, error) {
@@ -165,5 +167,6 @@ func (s *server) handleNonceCancellation(ctx context.Context, request *http.Requ
 	if err = cmp.Or(err, decodeRequest(request, &struct{}{})); err != nil {
 		return 0, nil, err
 	}
-	return newResultResponse(s.Account.CancelNonce(ctx, nonce))
+	ctx, onDebited := s.credits.limitWait(ctx)
+	return newResultResponse(s.Account.CancelWithCallbacks(ctx, client.Payment{Nonce: nonce}, client.Callbacks{OnDebited: onDebited}))
 }

@@ -36,6 +36,9 @@ type Config struct {
 	Token   string        // The bearer token that permits every request.
 	Timeout time.Duration // Of a request other than a stream.
 
+	// UpgradedAt is the time by which a proxy of an earlier release had stopped, or the zero time.
+	UpgradedAt time.Time
+
 	ReadTokens []string                    // Bearer tokens that permit no POST request.
 	RequestLog *slog.Logger                // Optional.
 	CheckKey   func(context.Context) error // Optional. It fails while the signing key is unavailable.

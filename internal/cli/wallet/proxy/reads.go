@@ -6,8 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -88,12 +90,36 @@ func (s *server) handleStatement(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return newInvalidRequestError(errors.New("balances: expected true or false"))
 	}
+	writeStatement := func(output io.Writer) error {
+		_, err := statement.Write(request.Context(), output, s.Account,
+			statement.Request{Period: period, Format: statement.FormatJSON, NeedsBalances: needsBalances})
+		return err
+	}
+	if !request.ProtoAtLeast(1, 1) {
+		return sendWithLength(writer, writeStatement)
+	}
 	stream := &streamWriter{ResponseWriter: writer}
-	_, err = statement.Write(request.Context(), stream, s.Account, statement.Request{
-		Period:        period,
-		Format:        statement.FormatJSON,
-		NeedsBalances: needsBalances,
-	})
+	return stream.finishStream(writeStatement(stream))
+}
+
+// sendWithLength sends nothing until writeBody has succeeded. In HTTP/1.0, a body without a length ends like an aborted one.
+func sendWithLength(writer http.ResponseWriter, writeBody func(io.Writer) error) error {
+	body, err := os.CreateTemp("", "nalora-statement-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(body.Name())
+	defer body.Close()
+	if err := writeBody(body); err != nil {
+		return err
+	}
+	length, err := body.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Length", strconv.FormatInt(length, 10))
+	stream := &streamWriter{ResponseWriter: writer}
+	_, err = io.Copy(stream, io.NewSectionReader(body, 0, length))
 	return stream.finishStream(err)
 }
 

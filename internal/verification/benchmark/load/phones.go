@@ -135,7 +135,7 @@ func (g *Generator) openPhone(row *workload.Row) (*client.Client, error) {
 	}
 	store := &phoneStore{
 		walletStore: walletStore{&lightclient.Checkpoint{Network: g.Network.ID, Document: current.Document}},
-		state:       client.SigningState{Fee: g.Scenario.Network.Fee},
+		state:       client.SigningState{Fee: g.Scenario.Network.Fee, FeeEndsAt: current.Document.EndsAt},
 	}
 	if row.IsKeyed {
 		store.state.KeyCount, _ = g.keyHistories[row.Sender].findPoint(row)

@@ -1,0 +1,18 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPlainHTTPReachesOnlyPrivateAddresses(t *testing.T) {
+	for _, address := range []string{"127.0.0.1:80", "[::1]:80", "10.1.2.3:80", "192.168.0.1:80", "100.64.0.1:80", "[fd00::1]:80"} {
+		require.NoError(t, refusePublicAddress("tcp", address, nil))
+	}
+	for _, address := range []string{"[2001:db8::1]:80", "[::ffff:192.0.2.1]:80"} {
+		require.Error(t, refusePublicAddress("tcp", address, nil))
+	}
+	_, err := dialTCP(t.Context(), Gateway{URL: "http://192.0.2.1"}, "192.0.2.1:80") // It fails before a packet is sent.
+	require.ErrorContains(t, err, "read tokens need https")
+}
