@@ -30,13 +30,19 @@ func (p *Pool) recordDelivery(consumedCount int) {
 // checkDelivery updates isUndelivered. It is false during a stall, when no other gateway could deliver either.
 func (p *Pool) checkDelivery(now time.Time) {
 	wasUndelivered := p.isUndelivered
-	p.isUndelivered = p.undeliveredDuration >= deliveryTimeout && now.Sub(p.committedAt) <= stallTimeout
+	p.isUndelivered = p.undeliveredDuration >= deliveryTimeout && now.Sub(p.committedAt) <= stallTimeout && (wasUndelivered || !p.isLagging())
 	if !p.isUndelivered || wasUndelivered {
 		return
 	}
 	for entry := range p.entries.listEntries {
 		p.releaseWaitersIfUndelivered(entry)
 	}
+}
+
+// isLagging reports whether the executed blocks are too old to have consumed an outstanding batch. A gateway that responds to the
+// backlog of a stall falls behind its shard, and its released waiters would all connect to another that is as busy.
+func (p *Pool) isLagging() bool {
+	return p.config.GetBlockTime != nil && len(p.batches) > 0 && p.config.GetBlockTime().Sub(p.batches[0].sentAt) < deliveryTimeout/2
 }
 
 // releaseWaitersIfUndelivered lets the clients of entry try another gateway. The entry stays in the pool, because

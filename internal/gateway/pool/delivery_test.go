@@ -116,3 +116,17 @@ func TestBacklogAtTheUpstreamReleasesNoWaiter(t *testing.T) {
 		require.NoError(t, outcome.Err)
 	}
 }
+
+func TestBlocksThatPrecedeABatchDoNotReleaseItsWaiters(t *testing.T) {
+	f := newFixture(t)
+	blockTime := f.now.Add(-time.Second)
+	f.config.GetBlockTime = func() time.Time { return blockTime }
+	target := f.submit(newContent(1, 1).Sign(signingKey))
+	f.advanceTime(0)
+	f.commitOtherBatches(10, deliveryTimeout/2)
+	require.Empty(t, target.TakeOutcomes())
+
+	blockTime = blockTime.Add(time.Second + deliveryTimeout)
+	f.commitOtherBatches(1, deliveryTimeout/2)
+	require.Equal(t, undeliveredOutcomes, target.TakeOutcomes())
+}
