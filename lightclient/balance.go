@@ -86,9 +86,11 @@ func (c *Client) GetBalance(ctx context.Context, token *protocol.ReadToken) (*Ba
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.config.QueryTimeout)
-	defer cancel()
 	shard.syncWithStore()
+	return runWithQueryTimeout(ctx, shard, func(ctx context.Context) (*Balance, error) { return c.readCurrentBalance(ctx, shard, token) })
+}
+
+func (c *Client) readCurrentBalance(ctx context.Context, shard *shardState, token *protocol.ReadToken) (*Balance, error) {
 	for {
 		// An attempt's result can wait for the scheduler of a busy process, so the caller's goroutine checks the age last.
 		startedAt := c.config.Now()
@@ -130,7 +132,7 @@ func (c *Client) queryBalance(ctx context.Context, shard *shardState, token *pro
 		}
 	}
 	var polledSources sync.Map
-	balance, err := Query(queryCtx, c, shard.id, func(ctx context.Context, source *Gateway) (*Balance, error) {
+	balance, err := runQuery(queryCtx, shard, func(ctx context.Context, source *Gateway) (*Balance, error) {
 		balance, err := shard.readBalance(ctx, source, token)
 		if stale, ok := errors.AsType[*StaleError](err); ok {
 			newest.Lock()

@@ -67,7 +67,7 @@ func (w *slowWitness) FetchClosingHash(ctx context.Context, shard protocol.Shard
 	return w.Provider.FetchClosingHash(ctx, shard, epoch)
 }
 
-func TestQueryOutlastsItsTimeoutsWhileItsCatchUpAdvances(t *testing.T) {
+func TestWakeUpOutlastsItsTimeoutsWhileItsCatchUpAdvances(t *testing.T) {
 	runAfterSleep(t, func(t *testing.T, f *fixture) {
 		var providers []lightclient.Provider
 		for range 3 {
@@ -75,9 +75,9 @@ func TestQueryOutlastsItsTimeoutsWhileItsCatchUpAdvances(t *testing.T) {
 				Provider: &slowWitness{f.shards[0], time.Now().Add(35 * time.Second)}, roundTrip: 9 * time.Second,
 			})
 		}
-		header, err := f.newClient(t, newGateways(0, providers...)).GetHeader(t.Context(), 0)
+		balance, err := f.readBalance(t, providers...)
 		require.NoError(t, err)
-		require.Equal(t, f.getTip(), header)
+		require.Equal(t, *f.getTip(), balance.Header)
 	})
 }
 
