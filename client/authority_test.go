@@ -193,3 +193,27 @@ func TestUnansweredSignatureRequestFailsOnlyOneCall(t *testing.T) {
 		requirePayment(t, host, n.newPayment("invoice", 0), client.StatusSettled)
 	})
 }
+
+func TestRepeatReplacesASigningThatOnlyOneGatewayCanRefuse(t *testing.T) {
+	for _, fee := range []uint64{5, 6} { // Without a higher fee, the signing expires.
+		runOnNetwork(t, feeOptions, func(t *testing.T, n *mockNetwork) {
+			host := n.openHost()
+			require.NoError(t, host.SyncKeys(t.Context()))
+			n.scheduleFee(fee)
+			deferral := &gatewayFault{resultRefusal: api.NewRefusal(api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP, "")}
+			n.shards[0].setFaults(deferral)
+			payWithin := func(timeout time.Duration) client.Status {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				result, _ := host.Pay(ctx, n.newPayment("invoice", 0))
+				return result.Status
+			}
+			require.False(t, payWithin(time.Second).IsFinal())
+			if time.Sleep(2 * feeEpochDuration); fee == feeOptions.Fee {
+				time.Sleep(client.DefaultValidity)
+			}
+			n.shards[0].gateways[0].fault.Store(nil)
+			require.Equal(t, client.StatusSettled, payWithin(time.Minute))
+		})
+	}
+}

@@ -36,6 +36,8 @@ func (s *settlement) buildTerms() paymentTerms {
 type paymentProgress struct {
 	initial, debit, last Result // debit is valid once debited is closed, and last once done is.
 	debited, done        chan struct{}
+	// isSuperseded reports whether a new signing can execute although the pending one cannot. It is nil if none would differ.
+	isSuperseded func(context.Context) bool
 }
 
 func isClosed(channel <-chan struct{}) bool {
@@ -77,16 +79,38 @@ func (u *unfinishedPayments) findPayment(terms paymentTerms) *paymentProgress {
 
 func (s *settlement) awaitResult(ctx context.Context) (Result, error) {
 	s.beginCall(ctx)
-	return s.account.client.awaitSharedResult(ctx, &s.account.unfinished, s.buildTerms(), &s.content, s.callbacks,
+	return s.account.client.awaitSharedResult(ctx, &s.account.unfinished, s.buildTerms(), &s.content, s.callbacks, s.isSuperseded,
 		func(callbacks Callbacks) (Result, error) { return s.submitFirstSigning(ctx, callbacks) })
+}
+
+// isSuperseded reports whether the newest signing has expired or is below the fee, by a default that a new call would choose anew.
+// That signing stays pending until two gateways have refused it, which one running gateway cannot do. It is safe for concurrent use.
+func (s *settlement) isSuperseded(ctx context.Context) bool {
+	client, signing := s.account.client, s.signing.Load()
+	if s.payment.ValidUntil.IsZero() && client.estimateBlockTime(signing.Sender.Shard) > signing.ValidUntil {
+		return true
+	}
+	if s.payment.MaxFee != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*otherGatewayTimeout)
+	defer cancel()
+	tariff, err := client.GetTariff(ctx, signing.Sender.Shard)
+	return err == nil && tariff.Fee > signing.MaxFee
+}
+
+// canBeFollowed reports whether a repeated call has nothing to gain from a new signing.
+func (p *paymentProgress) canBeFollowed(ctx context.Context) bool {
+	return p.isSuperseded == nil || isClosed(p.debited) || !p.isSuperseded(ctx)
 }
 
 // awaitSharedResult is awaitResult, except that it first waits for a payment with terms that an earlier call has left in unfinished.
 func (c *Client) awaitSharedResult(
 	ctx context.Context, unfinished *unfinishedPayments, terms paymentTerms,
-	content *protocol.TransactionContent, callbacks Callbacks, start func(Callbacks) (Result, error),
+	content *protocol.TransactionContent, callbacks Callbacks, isSuperseded func(context.Context) bool,
+	start func(Callbacks) (Result, error),
 ) (Result, error) {
-	if earlier := unfinished.findPayment(terms); earlier != nil && callbacks.OnResult == nil {
+	if earlier := unfinished.findPayment(terms); earlier != nil && callbacks.OnResult == nil && earlier.canBeFollowed(ctx) {
 		if result := earlier.followPayment(ctx, callbacks.OnDebited); result.Status.IsFinal() {
 			return result, nil
 		} else if ctx.Err() != nil {
@@ -99,7 +123,7 @@ func (c *Client) awaitSharedResult(
 		named.key = key
 		return named
 	}
-	progress := &paymentProgress{debited: make(chan struct{}), done: make(chan struct{})}
+	progress := &paymentProgress{debited: make(chan struct{}), done: make(chan struct{}), isSuperseded: isSuperseded}
 	var startErr error
 	result, err := c.awaitResult(ctx, content, callbacks, func(reporter Callbacks) (Result, error) {
 		progress.initial, startErr = start(Callbacks{

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/nalora/nalora/api"
@@ -23,8 +24,8 @@ type settlement struct {
 	// callerContext bounds each signing with a new fee limit or expiry. Others do not depend on it.
 	callerContext context.Context
 	callStart     callStart
-	signingID     protocol.Hash // Of the newest signing.
-	isRepeated    bool          // The first signing was submitted.
+	signing       atomic.Pointer[protocol.Transaction] // The newest one.
+	isRepeated    bool                                 // The first signing was submitted.
 	// isGenerated is set while content.KeyPoint is the one from before the key was generated, which needs no index.
 	isGenerated bool
 	isKeyUsed   bool              // The index holds the key, so a signing only fetches its receipt.
@@ -163,7 +164,7 @@ func (s *settlement) submitSigning(ctx context.Context) (protocol.Hash, error) {
 		return err
 	})
 	if err == nil {
-		s.signingID = transaction.ID
+		s.signing.Store(transaction)
 		err = s.account.client.Submit(ctx, Submission{
 			Transaction: transaction, OnDebited: s.handleDebit, OnResult: s.handleResult,
 			endsIfStale: s.endsIfStale && !s.isKeyUsed && !s.content.PaymentKey.IsZero(), endsIfOutdated: s.stored != nil,
@@ -211,7 +212,7 @@ func (s *settlement) reportResult(callback func(Result), result Result) {
 
 // recordReceipt accepts nil. The receipt of an earlier signing can have a fee of any age, which is therefore not stored.
 func (s *settlement) recordReceipt(receipt *protocol.Receipt) {
-	if s.account.recordKeyReceipt(receipt); receipt != nil && receipt.TransactionID == s.signingID {
+	if s.account.recordKeyReceipt(receipt); receipt != nil && receipt.TransactionID == s.signing.Load().ID {
 		s.account.saveSigningState(receipt)
 	}
 }

@@ -191,7 +191,7 @@ func isCrossShard(transaction *protocol.Transaction) bool {
 func (c *Client) Execute(ctx context.Context, submission Submission) (Result, error) {
 	callbacks := Callbacks{OnResult: submission.OnResult, OnDebited: submission.OnDebited}
 	terms, content := paymentTerms{transactionID: submission.Transaction.ID}, &submission.Transaction.TransactionContent
-	return c.awaitSharedResult(ctx, &c.unfinished, terms, content, callbacks, func(callbacks Callbacks) (Result, error) {
+	return c.awaitSharedResult(ctx, &c.unfinished, terms, content, callbacks, nil, func(callbacks Callbacks) (Result, error) {
 		submission.OnResult, submission.OnDebited = callbacks.OnResult, callbacks.OnDebited
 		return submission.newResult(StatusUnknown, nil), c.Submit(ctx, submission)
 	})

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/client"
@@ -83,7 +84,7 @@ func (o *proxyOptions) runProxy(command *cobra.Command) error {
 	if err := store.MakeDirectory(vfs.Default, wallet.stateDirectory); err != nil {
 		return err
 	}
-	config := proxy.Config{Client: wallet.client, Account: wallet.account, Timeout: o.timeout}
+	config := proxy.Config{Client: wallet.client, Account: wallet.account, Timeout: o.timeout, Metrics: prometheus.NewRegistry()}
 	if config.UpgradedAt, err = recordProxyUpgrade(wallet); err != nil {
 		return err
 	}
@@ -100,7 +101,7 @@ func (o *proxyOptions) runProxy(command *cobra.Command) error {
 			return fmt.Errorf("--request-log: %w", err)
 		}
 		defer file.Close()
-		config.RequestLog = slog.New(slog.NewJSONHandler(file, nil))
+		config.RequestLog = slog.New(slog.NewJSONHandler(node.NewLogWriter(file, config.Metrics), nil))
 	}
 	if o.wallet.delegation == "" {
 		if _, err := importProxyKeys(command, wallet); err != nil {

@@ -14,7 +14,7 @@ const (
 	maxQueuedLogBytes = 1 << 20
 )
 
-// logWriter keeps a blocked reader from stopping the node. While output is behind, it queues lines without waiting, and then drops them.
+// logWriter keeps a blocked reader from stopping the process. While output is behind, it queues lines without waiting, and then drops them.
 type logWriter struct {
 	output       io.Writer
 	droppedLines prometheus.Counter
@@ -24,10 +24,11 @@ type logWriter struct {
 	isWriting bool
 }
 
-func newLogWriter(output io.Writer, registerer prometheus.Registerer) *logWriter {
+// NewLogWriter returns a writer to output that waits at most logWriteTimeout. It registers the count of its dropped lines.
+func NewLogWriter(output io.Writer, registerer prometheus.Registerer) io.Writer {
 	w := &logWriter{output: output, droppedLines: prometheus.NewCounter(prometheus.CounterOpts{
 		Name: "nalora_log_dropped_lines_total",
-		Help: "Log lines that were dropped because the reader of standard error was behind.",
+		Help: "Log lines that were dropped because the log's reader was behind.",
 	})}
 	registerer.MustRegister(w.droppedLines)
 	return w

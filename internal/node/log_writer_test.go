@@ -17,7 +17,7 @@ func TestBlockedLogReaderCostsOneTimeoutAndTheLinesBeyondTheQueue(t *testing.T) 
 		const keptCount = 1 + maxQueuedLogBytes/lineBytes
 		reader, output := io.Pipe()
 		registry, line, startedAt := prometheus.NewRegistry(), bytes.Repeat([]byte("x"), lineBytes), time.Now()
-		writer := newLogWriter(output, registry)
+		writer := NewLogWriter(output, registry)
 		for range keptCount + droppedCount {
 			_, err := writer.Write(line)
 			require.NoError(t, err)

@@ -76,7 +76,7 @@ func Open(ctx context.Context, settings *config.Node) (*Node, error) {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // Documented never to fail.
 	metrics := prometheus.NewRegistry()
-	logHandler := slog.NewJSONHandler(newLogWriter(os.Stderr, metrics), &slog.HandlerOptions{Level: settings.LogLevel})
+	logHandler := slog.NewJSONHandler(NewLogWriter(os.Stderr, metrics), &slog.HandlerOptions{Level: settings.LogLevel})
 	n := &Node{
 		Config: settings, Metrics: metrics, Admin: http.NewServeMux(),
 		Random: rand.New(rand.NewChaCha8(seed)),

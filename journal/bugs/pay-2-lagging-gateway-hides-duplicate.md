@@ -10,3 +10,5 @@
   A resumed batch now also waits for a block that is 4 s later, the largest error that the client leaves uncorrected.
 - **Cost:** up to one block interval per run, or the time until the client leaves a lagging gateway. A resumed batch waits 4 s more.
 - **Tests:** `TestCopiesUnderDifferentNamesPayEachRowOnce`, `TestCopiesCatchSeededBugs`.
+- **After an independent test of the fix:** the waits counted block time, which stands almost still after a quorum's clocks were ahead, so a resumed payout hung. They now count the
+  elapsed local time too (`TestWaitsEndWhileBlockTimeStandsStill`).

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `web/test/restore.js`.
+
+**After an independent test of the fix.** The list had one row per address, so restoring an account's revoked words hid its working key. A row now stands for a key and an address (`web/test/backup.js`).

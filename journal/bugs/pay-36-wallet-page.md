@@ -13,3 +13,5 @@ An independent test of the fix found that a stale balance still dated a request 
 **Cost.** None.
 
 **Test.** `web/test/delays.js`, and `TestRepeatedCallsShareThePaymentThatTheFirstLeftPending` in `client`.
+
+**A regression.** An independent test found that a repeat followed a signing that had expired or was below the fee. Only two gateways' refusals end one, so with one running gateway the key hung. A repeat now signs again in both cases (`TestRepeatReplacesASigningThatOnlyOneGatewayCanRefuse`).

@@ -13,3 +13,5 @@
 **Cost.** A goroutine per line. A command whose reader has gone ends with an error instead of the signal.
 
 **Tests.** `TestBlockedLogReaderCostsOneTimeoutAndTheLinesBeyondTheQueue` covers the full pipe, and only the reproducer the closed one. The reproducer fails at 48128eb and passes now.
+
+An independent test of the fix found the same fault in the proxy's `--request-log`, which now uses the same writer (`TestBlockedRequestLogDoesNotStopTheProxy`).

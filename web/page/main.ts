@@ -81,7 +81,7 @@ async function runWallet(network: PageNetwork, record: KeyRecord, wallet: Wallet
   };
   startFaucet(network, wallet.address, () => endRefreshDelay());
   startBackupPanel(record, wallet.address, navigator.storage.persist());
-  startWalletList(network, wallet.address);
+  startWalletList(network, record, wallet.address);
   findElement("replace").onclick = () => offerRestore(network, "wallet");
   findElement("older").onclick = () => account.readOlderEntries().then(renderPage);
   store.watchChanges(() => form.syncIntents());

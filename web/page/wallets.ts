@@ -2,7 +2,7 @@
 
 import type { Network } from "../src/index.js";
 import { findElement, showMessage } from "./dom.js";
-import { listKeyRecords, selectKeyRecord, watchKeyRecords } from "./keys.js";
+import { type KeyRecord, listKeyRecords, selectKeyRecord, watchKeyRecords } from "./keys.js";
 import { openWallet } from "./network.js";
 
 /** Reloads the page without a shard in its URL, which would select another account. */
@@ -11,27 +11,32 @@ export function openStoredWallet(): void {
   location.reload();
 }
 
-async function renderWalletList(network: Network, ownAddress: string): Promise<void> {
+/** One account can have several keys, such as a revoked one and a recovery key, so a row is identified by both. */
+async function buildRowId({ publicKey }: KeyRecord, address: string): Promise<string> {
+  return `${address}/${(await crypto.subtle.exportKey("jwk", publicKey)).x}`;
+}
+
+async function renderWalletList(network: Network, ownRecord: KeyRecord, ownAddress: string): Promise<void> {
   const rows = new Map<string, HTMLElement>();
   for (const [name, record] of await listKeyRecords()) {
     const wallet = await openWallet(network, record, record.account ?? { shard: 0 }).catch(() => undefined);
     await wallet?.close();
     const row = findElement<HTMLTemplateElement>("wallet-row").content.children[0].cloneNode(true) as HTMLElement;
     const [address, backup, button] = row.children as HTMLCollectionOf<HTMLElement>;
-    showMessage(address, { text: wallet?.address ?? "A wallet of another network" });
+    showMessage(address, { text: wallet?.address === ownAddress ? `Another key of ${ownAddress}` : (wallet?.address ?? "A wallet of another network") });
     showMessage(backup, { text: record.isBackedUp ? "" : "No backup: only this browser has its key.", state: "pending" });
     button.onclick = () => {
       findElement("wallet-list").inert = true; // A second exchange would undo the first.
       void selectKeyRecord(name).finally(openStoredWallet);
     };
-    rows.set(wallet?.address ?? String(name), row);
+    rows.set(await buildRowId(record, wallet?.address ?? String(name)), row);
   }
-  rows.delete(ownAddress);
+  rows.delete(await buildRowId(ownRecord, ownAddress));
   findElement("wallet-list").replaceChildren(...rows.values());
   findElement("other-wallets").hidden = rows.size === 0;
 }
 
-export function startWalletList(network: Network, ownAddress: string): void {
-  let rendering = renderWalletList(network, ownAddress);
-  watchKeyRecords(() => (rendering = rendering.then(() => renderWalletList(network, ownAddress))));
+export function startWalletList(network: Network, ownRecord: KeyRecord, ownAddress: string): void {
+  let rendering = renderWalletList(network, ownRecord, ownAddress);
+  watchKeyRecords(() => (rendering = rendering.then(() => renderWalletList(network, ownRecord, ownAddress))));
 }

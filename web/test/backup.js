@@ -84,6 +84,13 @@ void test("the words of a command line wallet restore it in the page, also after
     await Promise.all([page.waitForEvent("load"), restoreWallet(page, nextPhrase, address)]);
     await waitForText(page, "proof", "Verified just now");
     await waitForText(page, "balance", "9.90 EUR");
+
+    await page.click("#backup-tab");
+    await page.click("#replace");
+    await Promise.all([page.waitForEvent("load"), restoreWallet(page, firstPhrase, address)]);
+    await waitForText(page, "wallet-list", `Another key of ${address}`);
+    await Promise.all([page.waitForEvent("load"), page.click("#wallet-list button")]);
+    await waitForText(page, "proof", "Verified just now");
   }));
 
 void test("two tabs that create a wallet at once get the same one", () =>

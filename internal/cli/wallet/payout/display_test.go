@@ -215,16 +215,29 @@ func TestOutdatedArrayFormulaIsRefused(t *testing.T) {
 func TestEveryStatementOfUnitIsChecked(t *testing.T) {
 	const foreign = "error: the network's is EUR"
 	for text, expected := range map[string]string{
-		"Recipient;Amount;Invoice currency\n@;1;n/a\n@;5;JPY\n":               foreign,
-		"Recipient;Amount;;Ref\n@;1;EUR;a\n@;5;HUF;b\n":                       foreign,
-		"Currency;USD\nRecipient;Amount\n@;1\n":                               foreign,
-		"Payroll in CHF\nRecipient;Amount\n@;1\n":                             foreign,
-		"Payroll (ALL staff) in EUR\nRecipient;Amount;Valuta\n@;1;5.3.2027\n": "1",
-		"Name;Recipient;Amount\nBob;@;1\nRon;@;2\n":                           "3",
-		"Recipient;Amount;Team\n@;1;PHP\n@;5;Sales\n":                         "6",
+		"Recipient;Amount;Invoice currency\n@;1;n/a\n@;5;JPY\n":                                            foreign,
+		"Recipient;Amount;;Ref\n@;1;EUR;a\n@;5;HUF;b\n":                                                    foreign,
+		"Currency;USD\nRecipient;Amount\n@;1\n":                                                            foreign,
+		"Payroll in CHF\nRecipient;Amount\n@;1\n":                                                          foreign,
+		"Payroll (ALL staff) in EUR\nRecipient;Amount;Valuta\n@;1;5.3.2027\n":                              "1",
+		"Name;Recipient;Amount\nBob;@;1\nRon;@;2\n":                                                        "3",
+		"Recipient;Amount\n@;1\nPayments in JPY;\n@;5\n":                                                   foreign,
+		"Recipient;Amount\n@;1\nTotal (JPY);1\n":                                                           foreign,
+		";RON\nRecipient;Amount\n@;1\n":                                                                    foreign,
+		"JPY payroll January\nRecipient;Amount\n@;1\n":                                                     foreign,
+		"Amounts in US dollars\nRecipient;Amount\n@;1\n":                                                   foreign,
+		"Currency:;$\nRecipient;Amount\n@;1\n":                                                             foreign,
+		"Recipient;Amount\n@;1\nAll amounts in usd;\n":                                                     foreign,
+		"Recipient;Amount\n@;1\nAmounts in thousands;\n":                                                   "error: can scale the amounts",
+		"Recipient;Amount;Invoice currency\n@;1;Swiss francs\n":                                            foreign,
+		"Recipient;Amount;Invoice currency\n@;1;Danish kroner\n":                                           "error: is unknown",
+		"ADP export for ALL staff, by Ron, in cents\nRecipient;Amount\n@;1\nTotal (€);1\nPaid in euros;\n": "1",
+		"Recipient;Amount;Team\n@;1;PHP\n@;5;Sales\n":                                                      "6",
 	} {
 		requireTextReading(t, text, expected)
 	}
+	_, err := readText(t, "All amounts in cents\nRecipient;Amount\n@;1\n", majorUnits)
+	require.ErrorContains(t, err, "names minor units")
 	options := minorUnits
 	options.AmountColumn, options.CurrencyColumn = "B", "none"
 	for heading, expectedErrors := range map[string][2]string{ // Without and with --decimals.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/cli/wallet/payout"
+	"github.com/nalora/nalora/protocol"
 )
 
 const unfinishedBatch = "has not finished"
@@ -87,4 +88,30 @@ func TestRejectedRowMovesToAnotherFileOnlyAfterItsWithdrawal(t *testing.T) {
 	requireRun(t, vfs.NewMem(), may, ledger, payout.Options{Withdraw: true}, 0, "")
 	requireRun(t, disk, buildFile("retry", "10 rent"), ledger, payout.Options{}, 1, "")
 	requireRun(t, vfs.NewMem(), buildFile(payout.BuildFollowUpName("may"), "99 water"), ledger, payout.Options{}, 1, "")
+}
+
+// frozenPayer is a ledger whose block time is ahead and does not advance.
+type frozenPayer struct {
+	*mockLedger
+	frozenTime protocol.Timestamp
+}
+
+func (p frozenPayer) AwaitBalance(ctx context.Context) (*client.Balance, error) {
+	balance, err := p.mockLedger.AwaitBalance(ctx)
+	balance.Header.Time = p.frozenTime
+	return balance, err
+}
+
+func TestWaitsEndWhileBlockTimeStandsStill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startedAt := time.Now()
+		ledger := frozenPayer{newMockLedger(), protocol.NewTimestamp(startedAt)}
+		ledger.setStatus(client.StatusUnknown)
+		require.NoError(t, runWithPayer(t, newFile("may", 2), ledger, time.Second))
+		ledger.setStatus(client.StatusSettled)
+		require.ErrorIs(t, runWithPayer(t, buildFile("rent", "5 rent"), ledger, time.Second), payout.ErrOpenBatch)
+		require.NoError(t, runWithPayer(t, newFile("may", 2), ledger, time.Second))
+		require.Len(t, ledger.debits, 2)
+		require.Less(t, time.Since(startedAt), 10*time.Second)
+	})
 }

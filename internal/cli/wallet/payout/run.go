@@ -85,11 +85,12 @@ type runner struct {
 	closingIndex  int    // Of the row that is sent last.
 	feeLimit      uint64
 	blockTime     protocol.Timestamp // Of the balance with which the run started.
-	finder        *duplicateFinder   // Nil unless the run searches for duplicates.
-	searchedCount uint64             // The sequence number up to which finder has the entries.
-	areKeysSynced bool               // The payer has read its keys since the run last sent rows.
-	events        chan *event        // Has room for every callback, so none blocks.
-	awaitedCount  int                // The number of sent rows without a last result.
+	balanceReadAt time.Time
+	finder        *duplicateFinder // Nil unless the run searches for duplicates.
+	searchedCount uint64           // The sequence number up to which finder has the entries.
+	areKeysSynced bool             // The payer has read its keys since the run last sent rows.
+	events        chan *event      // Has room for every callback, so none blocks.
+	awaitedCount  int              // The number of sent rows without a last result.
 	// isInFlight has the indexes of the sent rows that have neither a debit nor a last result.
 	isInFlight map[int]bool
 }
@@ -128,7 +129,7 @@ func (r *runner) startRun(ctx context.Context) (indexes []int, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the payer's balance: %w", err)
 	}
-	r.blockTime = balance.Header.Time
+	r.blockTime, r.balanceReadAt = balance.Header.Time, time.Now()
 	if err := r.readCommitment(ctx); err != nil {
 		return nil, err
 	}

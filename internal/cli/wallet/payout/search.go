@@ -134,11 +134,13 @@ func (r *runner) awaitEarlierBatches(ctx context.Context, minBlockTime protocol.
 		if r.watchdog.reset(); !failover.Sleep(ctx, entryPollInterval) {
 			return context.Cause(ctx)
 		}
+		// After a quorum's clocks were ahead, block time stands almost still, so the elapsed local time counts too.
+		blockTime = r.blockTime.Add(time.Since(r.balanceReadAt))
 		balance, err := r.payer.AwaitBalance(ctx)
 		if err != nil {
 			return describeSearchFailure(err)
 		}
-		if blockTime, err = balance.Header.Time, r.extendSearch(ctx, balance.Account.EntryCount); err != nil {
+		if blockTime, err = max(blockTime, balance.Header.Time), r.extendSearch(ctx, balance.Account.EntryCount); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -17,7 +18,7 @@ func (s *server) registerMetrics() endpointHandler {
 	s.durations = prometheus.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "nalora_proxy_request_duration_seconds", Help: "Duration of requests by route and HTTP status.",
 	}, []string{"route", "status"})
-	registry := prometheus.NewRegistry()
+	registry := cmp.Or(s.Metrics, prometheus.NewRegistry())
 	registry.MustRegister(s.durations, collectors.NewGoCollector(), prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "nalora_proxy_requests_in_progress", Help: "Requests in progress, streams included.",
 	}, func() float64 { return float64(len(s.slots)) }))

@@ -41,6 +41,7 @@ type Config struct {
 
 	ReadTokens []string                    // Bearer tokens that permit no POST request.
 	RequestLog *slog.Logger                // Optional.
+	Metrics    *prometheus.Registry        // Optional. The proxy adds its own, and serves all.
 	CheckKey   func(context.Context) error // Optional. It fails while the signing key is unavailable.
 }
 

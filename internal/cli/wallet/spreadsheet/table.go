@@ -24,9 +24,10 @@ type Table struct {
 	columns      []Column
 	rivals       []rival
 	header       record
-	fieldIndexes []int             // By Column; -1 if absent.
-	fieldCount   int               // Up to the last named column, or in a sheet up to the last column.
-	isValue      func(string) bool // Recognizes a cell of a row.
+	fieldIndexes []int                // By Column; -1 if absent.
+	fieldCount   int                  // Up to the last named column, or in a sheet up to the last column.
+	isValue      func(string) bool    // Recognizes a cell of a row.
+	checkNote    func([]string) error // If it is not nil, it checks the cells of each row without such a cell.
 
 	// In comma-separated text: the first lines with more fields than the header, and with at most as many.
 	longLine, regularLine int
@@ -110,10 +111,14 @@ func (t *Table) selectCells(from record, cells []string) error {
 	return t.checkRow(from)
 }
 
-// checkRow makes the checks that concern all cells of a row. Totals and notes need none.
+// checkRow makes the checks that concern all cells of a row.
 func (t *Table) checkRow(row record) error {
 	switch {
-	case !t.checksDisplay || !slices.ContainsFunc(row.cells, t.isValue):
+	case !t.checksDisplay:
+	case !slices.ContainsFunc(row.cells, t.isValue):
+		if t.checkNote != nil {
+			return t.checkNote(row.cells)
+		}
 	case t.source.sheet != nil:
 		return t.source.sheet.checkStrikethrough(row)
 	default:

@@ -6,9 +6,12 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
+
+	"golang.org/x/text/currency"
 )
 
-// A file can state the unit of its amounts in their heading, in a title, or in any other column.
+// A file can state the unit of its amounts in their heading, in a title or a note, or in any other column.
 
 const (
 	currencyWordPattern = `(?i:currenc|ccy|w(?:ä|ae)hrung|valuta|valuutta|waluta|devise|divisa|moneda|moeda|валюта|通貨)`
@@ -23,13 +26,30 @@ var (
 	titleCurrencyPattern = regexp.MustCompile(`(?:` + currencyWordPattern + `\pL*\PL+|\b(?:in|en) )([A-Z]{3})\b|\(([A-Z]{3})\)`)
 	camelCasePattern     = regexp.MustCompile(`(\p{Ll})(\p{Lu})|(\p{Lu})(\p{Lu}\p{Ll})`)
 	scaleWords           = strings.Fields("k 000 000s thousand thousands tsd tausend teur keur million millions mio")
-	currencyNames        = map[string]string{"euro": "EUR", "dollar": "$", "pound": "£", "yen": "JPY", "franken": "CHF"}
+	// noteScaleWords are those of scaleWords that mean nothing else in a sentence.
+	noteScaleWords = strings.Fields("000s thousands tsd tausend teur keur millions mio")
+	currencyNames  = map[string]string{
+		"euro": "EUR", "dollar": "$", "pound": "£", "sterling": "£", "yen": "JPY", "franken": "CHF", "franc": "CHF", "rupee": "₹",
+		"yuan": "CNY", "renminbi": "CNY", "zloty": "PLN", "złoty": "PLN", "forint": "HUF", "ruble": "RUB", "rouble": "RUB",
+	}
+	// ambiguousCodes are also words, names or abbreviations. In a note they count only as a whole cell, or by titleCurrencyPattern.
+	ambiguousCodes = strings.Fields("ALL AMD ANG BAM BOB CUP GEL MAD MOP PEN PHP RON SOS TOP TRY")
+	// absentValuePattern matches a cell that states no currency.
+	absentValuePattern = regexp.MustCompile(`(?i)\d|^(\PL*|n/?\.?a\.?|none|no|yes|same)$`)
 )
+
+// getCurrentCodes returns the codes of the currencies that are legal tender. Historic ones include many abbreviations.
+var getCurrentCodes = sync.OnceValue(func() (codes []string) {
+	for query := currency.Query(); query.Next(); {
+		codes = append(codes, query.Unit().String())
+	}
+	return codes
+})
 
 // otherCurrency is an ignored column, as long as each of its filled cells is a currency.
 type otherCurrency struct {
 	fieldIndex int
-	isNamed    bool // Its heading has a word for currency, so other text in it proves nothing.
+	isNamed    bool // Its heading has a word for currency, so it stays one despite other text.
 	checker    *currencyChecker
 	err        error // Of the first foreign currency.
 }
@@ -68,7 +88,42 @@ func (c *AmountColumn) checkHeading(heading string, checksDisplay bool) error {
 	return nil
 }
 
-// DetectOtherCurrencies fails if a title of table names a foreign currency, and makes CheckRows fail if an ignored column does.
+// checkNote fails if cells, which are a title, a note or a total, name a foreign currency or another unit than that of the format.
+func (c *AmountColumn) checkNote(cells []string) error {
+	text := strings.Join(cells, " ")
+	var names []string
+	for _, match := range titleCurrencyPattern.FindAllStringSubmatch(text, -1) {
+		names = append(names, match[1]+match[2])
+	}
+	previous := ""
+	for _, word := range headingWordPattern.FindAllString(text, -1) {
+		lower, upper := strings.ToLower(word), strings.ToUpper(word)
+		isCode := slices.Contains(getCurrentCodes(), upper) && (word == upper || previous == "in") &&
+			(!slices.Contains(ambiguousCodes, upper) || (word == upper && slices.ContainsFunc(cells, func(cell string) bool {
+				return trimCell(cell) == word
+			})))
+		_, codeErr := currency.ParseISO(word)
+		switch {
+		case slices.Contains(noteScaleWords, lower):
+			return fmt.Errorf("%q can scale the amounts; write them in full, and remove it", word)
+		case c.format.Decimals > 0 && slices.Contains(minorUnitWords, lower) && previous != "per" &&
+			(lower != minorUnit || previous == "in"):
+			return fmt.Errorf("%q names minor units, but --decimals is %d; %s", word, c.format.Decimals, currencyAdvice)
+		case isCode || codeErr != nil || currencyNames[lower] != "":
+			names = append(names, word)
+		}
+		previous = lower
+	}
+	for _, name := range names {
+		if err := c.CheckCurrency(c.currency.parseCurrency(name)); err != nil {
+			return fmt.Errorf("%w; %s", err, currencyAdvice)
+		}
+	}
+	return nil
+}
+
+// DetectOtherCurrencies fails if a title of table names another unit. It makes VisitRows fail if a note or a total does, and
+// CheckRows if an ignored column does.
 func (c *AmountColumn) DetectOtherCurrencies(table *Table) error {
 	if !table.checksDisplay {
 		return nil
@@ -83,12 +138,11 @@ func (c *AmountColumn) DetectOtherCurrencies(table *Table) error {
 		if title.line >= table.header.line {
 			break
 		}
-		for _, match := range titleCurrencyPattern.FindAllStringSubmatch(strings.Join(title.cells, " "), -1) {
-			if err := c.CheckCurrency(c.currency.parseCurrency(match[1] + match[2])); err != nil {
-				return fmt.Errorf("line %d: %w; %s", title.line, err, currencyAdvice)
-			}
+		if err := c.checkNote(title.cells); err != nil {
+			return fmt.Errorf("line %d: %w", title.line, err)
 		}
 	}
+	table.checkNote = c.checkNote
 	return nil
 }
 
@@ -102,6 +156,10 @@ func (c *AmountColumn) recordOtherCurrencies(row Row) {
 			return false
 		}
 		name := c.currency.parseCurrency(cell)
+		if name == "" && other.isNamed && other.err == nil && !absentValuePattern.MatchString(cell) {
+			other.err = fmt.Errorf("line %d: column %s: the currency %.20q is unknown; %s",
+				row.Line, row.table.describeField(other.fieldIndex), cell, currencyAdvice)
+		}
 		if name == "" || (!other.isNamed && cell != strings.ToUpper(cell)) { // Bob is a name, and BOB a currency.
 			return !other.isNamed
 		}
