@@ -168,7 +168,7 @@ func TestRedemptionOrderWithoutRoomIsRefusedBeforeSigning(t *testing.T) {
 	user.requireFailure(fmt.Sprint("has room for ", room), propose...)
 	user.requireFailure("has room for", append(propose, "--approvals", fmt.Sprint(room+1))...)
 	user.runCommand(append(propose, "--approvals", fmt.Sprint(room))...)
-	for index := range room {
+	for index := range room + 1 { // submit omits the surplus approval.
 		walletPath := fmt.Sprintf("officer-%d.key", index)
 		user.runCommand("wallet", "new", "--address", firm, "--wallet", walletPath)
 		user.runCommand("order", "approve", "consent.json", "--wallet", walletPath)

@@ -150,6 +150,9 @@ func newOrderSubmitCommand(flags *walletFlags) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		for len(codec.Encode(&order)) > protocol.MaxPayloadBytes && len(order.Approvals) > 1 { // propose has left room for the threshold.
+			order.Approvals = order.Approvals[:len(order.Approvals)-1]
+		}
 		result, err := run.account.ExecuteOrder(ctx, order)
 		if result.ID == (protocol.Hash{}) {
 			return err // Nothing was signed.

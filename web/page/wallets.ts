@@ -23,8 +23,9 @@ async function renderWalletList(network: Network, ownRecord: KeyRecord, ownAddre
     await wallet?.close();
     const row = findElement<HTMLTemplateElement>("wallet-row").content.children[0].cloneNode(true) as HTMLElement;
     const [address, backup, button] = row.children as HTMLCollectionOf<HTMLElement>;
-    showMessage(address, { text: wallet?.address === ownAddress ? `Another key of ${ownAddress}` : (wallet?.address ?? "A wallet of another network") });
-    showMessage(backup, { text: record.isBackedUp ? "" : "No backup: only this browser has its key.", state: "pending" });
+    showMessage(address, { text: wallet?.address ?? "A wallet of another network" });
+    const notices = [wallet?.address === ownAddress ? "Another key of this account." : "", record.isBackedUp ? "" : "No backup: only this browser has its key."];
+    showMessage(backup, { text: notices.join(" ").trim(), state: "pending" });
     button.onclick = () => {
       findElement("wallet-list").inert = true; // A second exchange would undo the first.
       void selectKeyRecord(name).finally(openStoredWallet);

@@ -88,7 +88,7 @@ void test("the words of a command line wallet restore it in the page, also after
     await page.click("#backup-tab");
     await page.click("#replace");
     await Promise.all([page.waitForEvent("load"), restoreWallet(page, firstPhrase, address)]);
-    await waitForText(page, "wallet-list", `Another key of ${address}`);
+    await waitForText(page, "wallet-list", "Another key of this account");
     await Promise.all([page.waitForEvent("load"), page.click("#wallet-list button")]);
     await waitForText(page, "proof", "Verified just now");
   }));
