@@ -19,19 +19,26 @@ type Instance struct {
 	// FenceEpoch and FenceView are the probed view of the first fence that the instance has set since it was last a duplicate, or zero.
 	// They serve as a fencing token.
 	FenceEpoch, FenceView uint64
+	// LacksKey means that the instance is a member in its epoch, and has no consensus key for it.
+	LacksKey bool
 }
 
 func (i *Instance) code(c *codec.Codec) {
 	codeInstanceID(c, &i.ID)
 	c.Varint(&i.FenceEpoch)
 	c.Varint(&i.FenceView)
+	c.Bool(&i.LacksKey)
 }
 
 func codeInstanceID(c *codec.Codec, id *peer.InstanceID) { c.Varint((*uint64)(id)) }
 
-// hasPriorityOver is a total order, so members that hear the same instances choose the same one. An instance with a fence
-// precedes one that is still probing. Of two fences the later one wins, since it was set while the other instance was unreachable.
+// hasPriorityOver is a total order, so members that hear the same instances choose the same one. An instance that lacks the key
+// comes last, and one with a fence precedes one that is still probing. Of two fences the later one wins, since it was set while the
+// other instance was unreachable.
 func (i *Instance) hasPriorityOver(other *Instance) bool {
+	if i.LacksKey != other.LacksKey {
+		return other.LacksKey
+	}
 	return cmp.Or(cmp.Compare(i.FenceEpoch, other.FenceEpoch), cmp.Compare(i.FenceView, other.FenceView), cmp.Compare(i.ID, other.ID)) > 0
 }
 
@@ -124,7 +131,7 @@ func (e *Engine) applyInstanceFields(now time.Time, from peer.ID, sender *peerIn
 // another one. The log stays complete until this instance sees a vote that the other has signed.
 func (e *Engine) applyRefusal(now time.Time) {
 	if e.updateInstances(now); e.instances.isDuplicate {
-		e.instances.self = Instance{ID: e.instances.self.ID}
+		e.instances.self = Instance{ID: e.instances.self.ID, LacksKey: e.instances.self.LacksKey}
 		e.recovery = recoveryState{nextProbeAt: now.Add(e.timing.getGracePeriod())}
 	}
 }
@@ -143,8 +150,12 @@ func (e *Engine) updateInstances(now time.Time) {
 // updateFencingToken runs between setting a fence and signing anything. It tells the members at once, because a
 // candidate sends them nothing else.
 func (e *Engine) updateFencingToken(now time.Time) {
-	if self := &e.instances.self; self.FenceView == 0 && e.recovery.phase != PhaseProbing {
+	self, previous := &e.instances.self, e.instances.self
+	self.LacksKey = e.epoch.keyErr != nil
+	if self.FenceView == 0 && e.recovery.phase != PhaseProbing {
 		self.FenceEpoch, self.FenceView = e.epoch.number, e.recovery.probedView
+	}
+	if *self != previous {
 		e.broadcastMessage(now, &Message{})
 	}
 }

@@ -42,6 +42,22 @@ func TestSecondProcessOfAValidatorDoesNotVote(t *testing.T) {
 	}
 }
 
+func TestCopyWithoutTheConsensusKeyYieldsToTheValidator(t *testing.T) {
+	t.Parallel()
+	s := startQuietWorld(t, 6, 24*time.Hour)
+	original := s.validators[3]
+	keyless := s.createHost(original.nodeKey, s.generateKey())
+	keyless.installSigner(false)
+	original.restartProcess(4 * time.Second)
+	keyless.startProcess()
+	s.RunFor(3 * time.Second)
+	require.NotContains(t, keyless.listConditionCodes(), health.CodeRecovering)
+	s.RunFor(time.Second + certificationLimit)
+	require.Nil(t, s.violation)
+	assert.Empty(t, original.listConditionCodes())
+	assert.Contains(t, keyless.listConditionCodes(), health.CodeDuplicateProcess)
+}
+
 func TestProcessThatWasReplacedDuringAPauseStopsVoting(t *testing.T) {
 	s := startQuietWorld(t, 7, 24*time.Hour)
 	original := s.validators[0]

@@ -44,6 +44,7 @@ var mutations = []mutation{
 		"restart without cursors", TagFinality, "internal/core/replica/restart.go",
 		"shard != head.Header.Shard {", "false {",
 	},
+	{"order signed without consent", TagFinality, "internal/core/consensus/restart.go", "e.hasConsentingQuorum(now)", "true"},
 	{
 		"vote without its block", TagFinality, "internal/core/consensus/votelog_write.go",
 		"jobs = append(jobs, w.syncBlocks)", "",
@@ -116,6 +117,39 @@ var mutations = []mutation{
 	},
 }
 
+// reversionMutations each remove one fix of the restart ceremony. The seeds with profileReversion must catch them.
+var reversionMutations = []mutation{
+	{"absent nodes passed over", TagFinality, "protocol/ceremony/survey.go", "len(awaited) > 0", "false"},
+	{"second tier not surveyed", TagFinality, "internal/core/crosscheck/survey.go", "range response.entries", "range response.entries[:0]"},
+	{
+		"second tier never covered", TagLiveness, "internal/core/crosscheck/survey.go",
+		"!entries[holder{id: id}].isCovered", "true",
+	},
+	{"copied log trusted", TagFinality, "internal/core/replica/replica.go", "IsCopied: r.origin.isCopied", "IsCopied: false"},
+	{
+		"buffered slice credited", TagExactlyOnce, "internal/core/crosscheck/abandoned_slices.go",
+		"(record.precedesRestart(source) && vote.HeaderHash != record.BlockHash) ||", "false ||",
+	},
+	{
+		"slices of a stalled shard credited", TagExactlyOnce, "internal/core/crosscheck/abandoned_slices.go",
+		"vote.Shard != record.Shard && source.Header.Time < record.IssuedAt", "false",
+	},
+	{
+		"inbox compared by size", TagExactlyOnce, "internal/core/replica/channel_checks.go",
+		"head.Inboxes[shard].VerifyPrefix(remote.Outbox, remainder) != nil", "len(remainder) < 0",
+	},
+	{
+		"abandoned blocks fetched", TagLiveness, "internal/core/replica/replica.go", "r.chain.RefuseAbandoned(r.engine.IsAbandoned)", "",
+	},
+	{
+		"abandoned epoch witnessed", TagLiveness, "internal/core/crosscheck/query.go", "c.isOfAbandonedEpoch(response.header)", "false",
+	},
+	{
+		"later epoch ignored", TagFinality, "internal/core/consensus/witnesses.go", "epoch.isSuccessorClaimed = isClaimed",
+		"isProved, e.config.ListLaterKeys = false, nil",
+	},
+}
+
 // clientMutations are bugs of code that the simulator does not run. The proxies' fault test in package cli must catch them.
 var clientMutations = []mutation{
 	{
@@ -162,7 +196,7 @@ func (m mutation) runTests(t *testing.T, arguments ...string) string {
 
 // TestMutationsMatchTheSource keeps an edit from disabling a mutation between two runs of `make mutations`.
 func TestMutationsMatchTheSource(t *testing.T) {
-	for _, m := range slices.Concat(mutations, clientMutations) {
+	for _, m := range slices.Concat(mutations, reversionMutations, clientMutations) {
 		path, source := m.mutateSource(t)
 		_, err := parser.ParseFile(token.NewFileSet(), path, source, 0)
 		require.NoError(t, err, m.name)
@@ -174,10 +208,13 @@ func TestMutationsAreCaught(t *testing.T) {
 	if *mutationSeeds == "" {
 		t.Skip("it compiles the simulator once per mutation; set -mutation-seeds")
 	}
-	for _, m := range mutations {
+	for _, m := range slices.Concat(mutations, reversionMutations) {
 		t.Run(m.name, func(t *testing.T) {
-			output := m.runTests(t, "-run", "^TestSeedsKeepEveryPromise$", ".",
-				"-last-seed", *mutationSeeds, "-stop-tag", string(m.expectedTag))
+			testName, countFlag := "^TestSeedsKeepEveryPromise$", "-last-seed"
+			if slices.Contains(reversionMutations, m) {
+				testName, countFlag = "^TestReversionSeeds$", "-reversions"
+			}
+			output := m.runTests(t, "-run", testName, ".", countFlag, *mutationSeeds, "-stop-tag", string(m.expectedTag))
 			violation := regexp.MustCompile(`seed (\d+) violates ` + string(m.expectedTag) + ` .*`).FindStringSubmatch(output)
 			require.NotNil(t, violation, "no seed violates %s:\n%s", m.expectedTag, output)
 			t.Log(violation[0])

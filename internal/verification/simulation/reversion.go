@@ -234,7 +234,7 @@ func (r *reversion) recoverShard(s, stalled *shard) {
 		if stalled != nil {
 			order.StalledShards = []protocol.ShardID{stalled.id}
 			order.LostNodes = append(order.LostNodes, stalled.validators[0].proposeRestart().LostNodes...)
-		} else if r.exposure == exposureNone && r.random.IntN(4) == 0 {
+		} else if r.exposure == exposureNone && r.random.IntN(2) == 0 {
 			order.LostNodes = nil
 		}
 		order.Approve(r.unionKey)
