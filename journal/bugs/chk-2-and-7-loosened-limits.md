@@ -13,3 +13,6 @@
 | `TestKnownIssueBurstDelaysOtherSenders` | 4,096 transactions | Exceeded |
 
 **Left open.** The limit on outstanding transactions, the four looser timing tests and the page's clock tests are unchanged.
+
+**Later.** [The fix of LIV-7](liv-7-slow-member-beside-faulty-ones.md) made the test of busy members pass, with each transfer's wait bounded by 3 s. The test of a distant member now bounds waits too, by 3 s at 50 ms
+and by the formula beyond. The test that bounded only the gap is gone.

@@ -29,17 +29,3 @@ func TestKnownIssueFaultyLeadersGetSecondTerms(t *testing.T) {
 	gap, _ := c.measureWorkGap(8 * time.Second)
 	assert.Less(knownissue.ExpectFailure(t), gap, livenessBound)
 }
-
-func TestKnownIssueFaultyRestartsStopSlowShard(t *testing.T) {
-	c := startLedCluster(t, equalStakes)
-	c.RunFor(paceWindow)
-	c.stallLeaders(false)
-	c.delayHonestProposals(600 * time.Millisecond)
-	probeCount := 0
-	c.repeatEvery(1500*time.Millisecond, func() {
-		c.nodes[probeCount%faultyCount].broadcastForged(&Message{ProbeNonce: 1})
-		probeCount++
-	})
-	gap, _ := c.measureWorkGap(time.Minute)
-	assert.Less(knownissue.ExpectFailure(t), gap, ComputeLivenessBound(600*time.Millisecond))
-}

@@ -9,13 +9,13 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// countHeaviestThird returns the number of consecutive terms among which one has an honest leader.
+// countHeaviestThird returns the number of members that holds a third of the stake in every committee of memberCount.
 func countHeaviestThird(memberCount int) int { return (memberCount + 2) / 3 }
 
 // ListLeaderIndexes returns the indexes of the leaders, by descending stake and then ascending index. Term t is led by element
-// t modulo their count. They are the heaviest third of the members, which holds at least a third of the stake and so includes an
-// honest one. The next member leads too if the leaders then hold a third without any one of them. Two are then honest, so one
-// that misses a deadline does not give the faulty ones a second turn.
+// t modulo their count. They are the fewest heaviest members that hold a third of the stake without any one of them. Two are then
+// honest, so one that misses a deadline does not give the faulty ones a second turn. If that takes more than one member beyond the
+// heaviest third, they are that third, which includes an honest one.
 func ListLeaderIndexes(document *protocol.StakeDocument) []int {
 	indexes := make([]int, len(document.Members))
 	for index := range indexes {
@@ -24,14 +24,26 @@ func ListLeaderIndexes(document *protocol.StakeDocument) []int {
 	slices.SortStableFunc(indexes, func(first, second int) int {
 		return cmp.Compare(document.Members[second].Stake, document.Members[first].Stake)
 	})
-	leaderCount, lightestStake := countHeaviestThird(len(indexes)), uint64(0)
-	for _, index := range indexes[1:min(leaderCount+1, len(indexes))] {
-		lightestStake += document.Members[index].Stake
+	thirdCount, lightestStake := countHeaviestThird(len(indexes)), uint64(0)
+	for rank := 1; rank < min(thirdCount+1, len(indexes)); rank++ {
+		if lightestStake += document.Members[indexes[rank]].Stake; protocol.IntersectsQuorums(lightestStake, document.SumStake()) {
+			return indexes[:rank+1]
+		}
 	}
-	if protocol.IntersectsQuorums(lightestStake, document.SumStake()) {
-		leaderCount++
+	return indexes[:thirdCount]
+}
+
+// countTermsToHonestLeader returns the fewest consecutive terms whose leaders always hold a third of the stake.
+func countTermsToHonestLeader(document *protocol.StakeDocument) (termCount int) {
+	leaderIndexes, totalStake := ListLeaderIndexes(document), document.SumStake()
+	for first := range leaderIndexes {
+		count := 0
+		for stake := uint64(0); !protocol.IntersectsQuorums(stake, totalStake); count++ {
+			stake += document.Members[leaderIndexes[(first+count)%len(leaderIndexes)]].Stake
+		}
+		termCount = max(termCount, count)
 	}
-	return indexes[:leaderCount]
+	return termCount
 }
 
 func (s *epochState) getLeaderIndex(view uint64) int {

@@ -21,13 +21,33 @@ func TestAnyThirdOfTheMembersInConsecutiveTermsHoldsAThirdOfTheStake(t *testing.
 			document.Members = append(document.Members, protocol.Member{Stake: 1 + random.Uint64N(1<<random.IntN(12))})
 		}
 		leaderIndexes := ListLeaderIndexes(&document)
+		termCount := countTermsToHonestLeader(&document)
+		require.LessOrEqual(t, termCount, countHeaviestThird(len(document.Members)))
 		for firstTerm := range leaderIndexes {
 			var stake uint64
-			for offset := range countHeaviestThird(len(document.Members)) {
+			for offset := range termCount {
 				stake += document.Members[leaderIndexes[(firstTerm+offset)%len(leaderIndexes)]].Stake
 			}
 			require.GreaterOrEqual(t, 3*stake, document.SumStake(), "%v from term %d", document.Members, firstTerm)
 		}
+	}
+}
+
+func TestLeadersAreTheFewestMembersThatIncludeTwoHonestOnes(t *testing.T) {
+	for _, test := range []struct {
+		stakes                 []uint64
+		leaderCount, termCount int
+	}{
+		{equalStakes, 10, 9},
+		{[]uint64{20, 15, 7, 6, 5, 5, 4, 4, 3, 3, 3, 3, 2, 2, 2, 2, 2, 2, 2, 2, 2, 1, 1, 1, 1}, 6, 5},
+		{[]uint64{70, 10, 10, 10}, 2, 2},
+	} {
+		var document protocol.StakeDocument
+		for _, stake := range test.stakes {
+			document.Members = append(document.Members, protocol.Member{Stake: stake})
+		}
+		assert.Len(t, ListLeaderIndexes(&document), test.leaderCount)
+		assert.Equal(t, test.termCount, countTermsToHonestLeader(&document))
 	}
 }
 

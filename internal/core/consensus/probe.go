@@ -63,7 +63,7 @@ func (e *Engine) respondToProbe(now time.Time, prober peer.ID, nonce uint64) {
 		epoch.probers.AddPenalty(now, prober)
 		epoch.proberFenceView = epoch.view + 1
 		if isMember { // The absence of a candidate explains no failed term.
-			e.resetBackoff()
+			e.resetBackoff(now, prober)
 		}
 	}
 	reply := &ProbeReply{Nonce: nonce, IsLogComplete: e.isLogTrusted()}
@@ -159,6 +159,8 @@ func (e *Engine) isNullifyOverdue(now time.Time, memberIndex int) bool {
 	timeout := activeReplyTimeout // Without an active quorum, an active member nullifies at once.
 	if !e.isShortOfActiveStake(now) {
 		timeout = IdleInterval + e.timing.getTermTimeout()
+	} else if GetTerm(epoch.view) > GetTerm(e.recovery.probedView) { // The terms of the fence share that time.
+		timeout = max(e.timing.getTermTimeout(), activeReplyTimeout-waitingSince.Sub(e.recovery.caughtUpAt))
 	}
 	return e.recovery.hasCaughtUp && now.Sub(waitingSince) > timeout && !epoch.hasNullifyVote(memberIndex)
 }

@@ -1,8 +1,10 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -13,6 +15,9 @@ import (
 type reserveState struct {
 	spentTime       time.Duration // By the leaders of epochState.failedStake.
 	lateFinalizedAt time.Time     // The arrival of the last finalization that needed the reserve.
+	limitedAt       time.Time     // The last call of limitReserve.
+	isUsed          bool          // A leader has failed with the reserve since a block was last not due.
+	returnedMembers []peer.ID     // Since the newest finalization.
 }
 
 // hasReachedHonestLeader reports whether the current leader and the failed ones hold a third of the stake. Either an honest one has
@@ -31,23 +36,55 @@ func (e *Engine) getFullReserve() time.Duration {
 }
 
 // getGrantedReserve returns the time that the current leader has beyond the term timeout.
+//
+// Members see different failures, and one that times out alone can deprive an honest leader of its quorum. So a member joins a third
+// of the stake that grants the reserve, unless that would be its second use without an honest leader's term in between.
 func (e *Engine) getGrantedReserve() time.Duration {
-	epoch, lateAt, granted := e.epoch, e.reserve.lateFinalizedAt, e.getFullReserve()
-	if isStillNeeded := lateAt.After(epoch.termEnteredAt) && epoch.unfinalizedSince.Sub(lateAt) < livenessBound; !isStillNeeded {
-		granted -= e.reserve.spentTime
-		if !epoch.hasReachedHonestLeader() || !epoch.isLeaderEligible() {
-			return 0
-		}
+	epoch, granted := e.epoch, e.getOwnGrant()
+	if granted > 0 || (e.reserve.isUsed && !epoch.hasReachedHonestLeader()) {
+		return granted
 	}
+	grantingStake := epoch.sumStake(func(index int) bool {
+		status := &epoch.members[index].status
+		return status.IsGranting && GetTerm(status.View) == GetTerm(epoch.view)
+	})
+	if !protocol.IntersectsQuorums(grantingStake, epoch.totalStake) {
+		return 0
+	}
+	return e.limitGrant(e.getFullReserve() - e.reserve.spentTime)
+}
+
+// getOwnGrant returns the part of the reserve that this member's own evidence grants.
+func (e *Engine) getOwnGrant() time.Duration {
+	epoch, reserve := e.epoch, &e.reserve
+	if lateAt := reserve.lateFinalizedAt; lateAt.After(epoch.termEnteredAt) && epoch.unfinalizedSince.Sub(lateAt) < livenessBound {
+		return e.limitGrant(e.getFullReserve())
+	}
+	if !epoch.hasReachedHonestLeader() {
+		return 0
+	}
+	granted := e.limitGrant(e.getFullReserve() - reserve.spentTime)
+	if !epoch.hasLeaderProposed() || epoch.hasLeaderFailedWith(granted) {
+		return 0
+	}
+	return granted
+}
+
+// limitGrant leaves the parts of the reserve that the spare time and the back-off take.
+func (e *Engine) limitGrant(granted time.Duration) time.Duration {
 	return max(0, min(granted, e.getFullReserve()-e.getEarnedSpareTime()-e.timing.getBackoff()))
 }
 
-// isLeaderEligible reports whether the leader has proposed in this term or since the newest finalization, and has not failed with the
-// reserve since then. So faulty leaders cannot keep taking it just before an honest one.
-func (s *epochState) isLeaderEligible() bool {
+// hasLeaderFailedWith reports whether the leader has failed with about as much of the reserve since the newest finalization. It then
+// gets none, so faulty leaders cannot keep taking it just before an honest one.
+func (s *epochState) hasLeaderFailedWith(granted time.Duration) bool {
 	leader := s.getLeader()
-	hasProposed := leader.proposedView >= min(s.finalizedView+1, GetFirstView(GetTerm(s.view)))
-	return hasProposed && leader.reserveView <= s.finalizedView
+	return leader.reserveView > s.finalizedView && granted < leader.failedReserve+minTermTimeout
+}
+
+// hasLeaderProposed reports whether the leader has proposed in this term or since the newest finalization.
+func (s *epochState) hasLeaderProposed() bool {
+	return s.getLeader().proposedView >= min(s.finalizedView+1, GetFirstView(GetTerm(s.view)))
 }
 
 // hasUnlockedQuorum reports whether more time could let the current term finalize a block.
@@ -60,29 +97,52 @@ func (e *Engine) hasUnlockedQuorum(now time.Time) bool {
 
 // detectLateFinalization runs before a new finalization of view is applied.
 func (e *Engine) detectLateFinalization(now time.Time, view uint64) {
-	if e.getGrantedReserve() > 0 && GetTerm(view) == GetTerm(e.epoch.view) && now.After(e.getBaseDeadline()) {
+	if GetTerm(view) == GetTerm(e.epoch.view) && now.After(e.getBaseDeadline()) && e.getGrantedReserve() > 0 {
 		e.reserve.lateFinalizedAt = now
 		e.renewReserve()
 	}
+	e.reserve.returnedMembers = nil
 }
 
 // chargeReserve runs when a term ends.
 func (e *Engine) chargeReserve(now time.Time, hasTimedOut bool) {
 	epoch := e.epoch
 	if overrun := now.Sub(e.getBaseDeadline()) - e.timing.roundTrip; overrun > 0 && e.getGrantedReserve() > 0 {
-		epoch.getLeader().reserveView = epoch.view
+		epoch.getLeader().reserveView, epoch.getLeader().failedReserve = epoch.view, e.getGrantedReserve()
 		if e.reserve.spentTime += overrun; e.reserve.spentTime >= min(minTermTimeout, e.getFullReserve()/2) {
+			e.reserve.isUsed = true
 			e.renewReserve()
 		}
 	}
-	if hasTimedOut || epoch.failedStake > 0 { // Earlier terms may have been skipped for a fence or a new epoch.
+	// Terms before the first timeout may have been skipped for a fence or a new epoch.
+	if hasTimedOut || (epoch.isLockedByTimeout && epoch.isLocked(epoch.view)) || epoch.failedStake > 0 {
 		epoch.failedStake = epoch.sumFailedAndCurrentStake()
 	}
 }
 
 // limitReserve runs when a member starts or returns, because its recovery may need the rest.
-func (e *Engine) limitReserve() {
+func (e *Engine) limitReserve(now time.Time) {
+	e.reserve.limitedAt = now
 	e.reserve.spentTime = max(e.reserve.spentTime, e.getFullReserve()-BaseGracePeriod)
+}
+
+// chargeReturn runs when another member returns. One that has returned before since the newest finalization has no block to fetch. If the
+// others are an active quorum, its recovery takes only a probe and its fence, so faulty members that restart in turn leave the rest.
+func (e *Engine) chargeReturn(now time.Time, returned peer.ID) {
+	epoch := e.epoch
+	otherStake := epoch.sumStake(func(index int) bool { return epoch.members[index].id != returned && e.isActive(now, index) })
+	recoveryTime := periodicInterval + fenceTerms*(e.timing.getTermTimeout()+e.timing.roundTrip)
+	switch {
+	case !slices.Contains(e.reserve.returnedMembers, returned):
+		e.reserve.returnedMembers = append(e.reserve.returnedMembers, returned)
+		e.limitReserve(now)
+	case !protocol.IsQuorum(otherStake, epoch.totalStake):
+		e.limitReserve(now)
+	case now.Sub(e.reserve.limitedAt) < livenessBound: // An earlier limit still protects a wait.
+		e.reserve.spentTime = max(e.reserve.spentTime, recoveryTime)
+	default:
+		e.reserve.spentTime = recoveryTime
+	}
 }
 
 // renewReserve makes the whole reserve available once another third of the stake has led. So an honest leader's term lies between

@@ -135,3 +135,39 @@ func TestReserveFitsTheLivenessBound(t *testing.T) {
 		assert.Less(t, worstWait+gatewayAllowance, livenessBound, roundTrip)
 	}
 }
+
+// Honest proposals need more than the part of the reserve that a member's first return leaves.
+func TestFaultyRestartsDoNotStopASlowShard(t *testing.T) {
+	t.Parallel()
+	c := startLedCluster(t, equalStakes)
+	c.RunFor(paceWindow)
+	c.stallLeaders(false)
+	c.delayHonestProposals(600 * time.Millisecond)
+	probeCount := 0
+	c.repeatEvery(1500*time.Millisecond, func() {
+		c.nodes[probeCount%faultyCount].broadcastForged(&Message{ProbeNonce: 1})
+		probeCount++
+	})
+	gap, _ := c.measureWorkGap(time.Minute)
+	assert.Less(t, gap, ComputeLivenessBound(600*time.Millisecond))
+}
+
+func TestMemberJoinsAThirdThatGrantsTheReserveOncePerWait(t *testing.T) {
+	c, node := startSingleNode(t)
+	e := node.engine
+	grant := func(index int) {
+		status := SenderStatus{View: e.epoch.view, FirstActiveView: 1, IsGranting: true}
+		require.NoError(t, node.receiveMessage(c.nodes[index], &Message{Sender: status}))
+	}
+	isGranting := func(index int) bool { return e.epoch.members[index].status.IsGranting }
+	for index := 0; !protocol.IntersectsQuorums(e.epoch.sumStake(isGranting), e.epoch.totalStake); index++ {
+		assert.Zero(t, e.getGrantedReserve())
+		if c.nodes[index] != node {
+			grant(index)
+		}
+	}
+	assert.Positive(t, e.getGrantedReserve())
+	assert.False(t, e.getSenderStatus().IsGranting, "an echo must not sustain itself")
+	e.reserve.isUsed = true
+	assert.Zero(t, e.getGrantedReserve())
+}

@@ -95,10 +95,11 @@ func (probeFlood) sendFlood(n *Node) {
 	n.sendToHonestMembers(peer.TopicConsensus, codec.Encode(message), n.config.Flood.MessageCount)
 }
 
-// falseComplaints complains about every honest leader, and never about a colluding node.
+// falseComplaints complains about every honest leader, and never about a colluding node, to which it grants the reserve.
 type falseComplaints struct{}
 
 func (falseComplaints) rewriteConsensus(n *Node, _ peer.ID, message *consensus.Message) time.Duration {
 	message.Sender.IsComplaining = n.isHonest(n.getLeader(message.Sender.View))
+	message.Sender.IsGranting = !message.Sender.IsComplaining
 	return 0
 }

@@ -3,16 +3,13 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/testnet/knownissue"
-	"github.com/nalora/nalora/internal/verification/byzantine"
 )
 
 func TestKnownIssueRollbackWithSlowWitnesses(t *testing.T) {
@@ -46,30 +43,8 @@ func TestKnownIssueClonedValidatorSignsTwice(t *testing.T) {
 	assert.Nil(knownissue.ExpectFailure(t), s.violation)
 }
 
+// The round trip is eight times the longest for which 3 s are promised.
 func TestKnownIssueSlowMemberBesideFaultyOnes(t *testing.T) {
-	for _, name := range []byzantine.Name{"demote_leaders", "partial_blocks"} {
-		for _, roundTrip := range []time.Duration{200 * time.Millisecond, 400 * time.Millisecond} {
-			t.Run(fmt.Sprint(name, " ", roundTrip), func(t *testing.T) {
-				t.Parallel()
-				assert.Less(knownissue.ExpectFailure(t), measureGapBesideSlowMembers(t, name, 1, 1, roundTrip, 0), certificationLimit)
-			})
-		}
-	}
-}
-
-func TestKnownIssueBusyMembersDelayTransfers(t *testing.T) {
-	for _, name := range []byzantine.Name{"demote_leaders", "partial_blocks"} {
-		for _, roundTrip := range []time.Duration{4 * time.Millisecond, 50 * time.Millisecond} {
-			t.Run(fmt.Sprint(name, " ", roundTrip), func(t *testing.T) {
-				t.Parallel()
-				s := startShardWithSlowMembers(name, 10, 13, roundTrip, 400*time.Millisecond)
-				for s.isFaultPeriod() && s.violation == nil {
-					s.RunFor(10 * time.Millisecond)
-					require.Nil(t, s.violation)
-					s.checkTransferWaits()
-				}
-				assert.Nil(knownissue.ExpectFailure(t), s.violation)
-			})
-		}
-	}
+	s := startShardWithSlowMembers(behaviorTestSeed, "partial_blocks", 1, 1, 400*time.Millisecond, 0)
+	assert.Less(knownissue.ExpectFailure(t), s.measureLongestWait(t), certificationLimit)
 }

@@ -14,11 +14,14 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
+const firstFaultyIndex, faultyCount = 2, 6
+
 // startShardWithSlowMembers starts a shard under load. From 3 s on, the validators from firstSlowIndex to
 // lastSlowIndex have roundTrip, and pause for processingTime at each proposal.
-func startShardWithSlowMembers(name byzantine.Name, firstSlowIndex, lastSlowIndex int, roundTrip, processingTime time.Duration) *shard {
-	const firstFaultyIndex, faultyCount = 2, 6
-	p := drawPlan(behaviorTestSeed)
+func startShardWithSlowMembers(
+	seed uint64, name byzantine.Name, firstSlowIndex, lastSlowIndex int, roundTrip, processingTime time.Duration,
+) *shard {
+	p := drawPlan(seed)
 	p.selectBehavior(name)
 	p.shards, p.roundTrip, p.maxClockSkew = p.shards[:1], 2*time.Millisecond, 0
 	p.faultPeriod, p.meanBatchGap, p.epochDuration = 20*time.Second, 100*time.Millisecond, 24*time.Hour
@@ -52,19 +55,21 @@ func startShardWithSlowMembers(name byzantine.Name, firstSlowIndex, lastSlowInde
 	return s
 }
 
-// measureGapBesideSlowMembers returns the longest time between two blocks of startShardWithSlowMembers.
-func measureGapBesideSlowMembers(
-	t *testing.T, name byzantine.Name, firstSlowIndex, lastSlowIndex int, roundTrip, processingTime time.Duration,
-) (longestGap time.Duration) {
+// measureLongestWait runs the fault period, and returns the longest time between two blocks, or that a transfer has waited.
+func (s *shard) measureLongestWait(t *testing.T) (longestWait time.Duration) {
 	t.Helper()
-	s := startShardWithSlowMembers(name, firstSlowIndex, lastSlowIndex, roundTrip, processingTime)
 	for s.isFaultPeriod() {
 		s.RunFor(10 * time.Millisecond)
-		longestGap = max(longestGap, s.Now()-s.progress.committedAt)
+		longestWait = max(longestWait, s.Now()-s.progress.committedAt)
+		for _, wait := range s.progress.waits {
+			if !wait.request.isResolved {
+				longestWait = max(longestWait, s.Now()-wait.since)
+			}
+		}
 	}
-	t.Log("longest gap:", longestGap)
+	t.Log("longest wait:", longestWait)
 	require.Nil(t, s.violation)
-	return longestGap
+	return longestWait
 }
 
 // busyComponent pauses its host when a proposal arrives, except for the proposals that have waited for the end of a pause.
@@ -88,14 +93,29 @@ func (b *busyComponent) Handle(now time.Time, from peer.ID, topic peer.Topic, pa
 }
 
 // The four busy members hold 10%, so not even a faulty leader's own vote completes a quorum without one of them.
-func TestBusyHonestMembersBesideWithheldVotesLeaveNoGapOfThreeSeconds(t *testing.T) {
+func TestBusyHonestMembersBesideWithheldVotesDelayNoTransferByThreeSeconds(t *testing.T) {
 	skipIfShort(t)
-	for _, name := range []byzantine.Name{"demote_leaders", "partial_blocks"} {
-		for _, roundTrip := range []time.Duration{4 * time.Millisecond, 50 * time.Millisecond} {
-			t.Run(fmt.Sprint(name, " ", roundTrip), func(t *testing.T) {
-				t.Parallel()
-				require.Less(t, measureGapBesideSlowMembers(t, name, 10, 13, roundTrip, 400*time.Millisecond), certificationLimit)
-			})
+	for variant, prepare := range map[string]func(s *shard){
+		"plain": func(*shard) {},
+		"faulty leaders follow the first": func(s *shard) {
+			s.RunAt(time.Second, func() { s.cutOffHost(s.validators[0], 700*time.Millisecond) })
+		},
+		"faulty members restart in turn": func(s *shard) {
+			for index := range 12 {
+				restarted := s.validators[firstFaultyIndex+index%faultyCount]
+				s.RunAt(time.Duration(index+2)*1500*time.Millisecond, func() { restarted.restartProcess(200 * time.Millisecond) })
+			}
+		},
+	} {
+		for _, name := range []byzantine.Name{"demote_leaders", "partial_blocks"} {
+			for _, roundTrip := range []time.Duration{4 * time.Millisecond, 50 * time.Millisecond} {
+				t.Run(fmt.Sprint(variant, " ", name, " ", roundTrip), func(t *testing.T) {
+					t.Parallel()
+					s := startShardWithSlowMembers(behaviorTestSeed, name, 10, 13, roundTrip, 400*time.Millisecond)
+					prepare(s)
+					require.Less(t, s.measureLongestWait(t), certificationLimit)
+				})
+			}
 		}
 	}
 }
@@ -107,7 +127,8 @@ func TestSlowHonestMemberBesideWithheldVotesMeetsItsRoundTripBound(t *testing.T)
 		for _, roundTrip := range []time.Duration{50 * time.Millisecond, 200 * time.Millisecond, 400 * time.Millisecond} {
 			t.Run(fmt.Sprint(name, " ", roundTrip), func(t *testing.T) {
 				t.Parallel()
-				require.LessOrEqual(t, measureGapBesideSlowMembers(t, name, 1, 1, roundTrip, 0), consensus.ComputeLivenessBound(roundTrip))
+				s := startShardWithSlowMembers(behaviorTestSeed, name, 1, 1, roundTrip, 0)
+				require.LessOrEqual(t, s.measureLongestWait(t), consensus.ComputeLivenessBound(roundTrip))
 			})
 		}
 	}
