@@ -151,9 +151,10 @@ export interface KeyResult extends PaymentResult {
  * - invalid_input: an option or a payment is invalid, and nothing was sent.
  * - unconfirmed: too few witnesses agreed on a new epoch.
  * - conflict: the shard has two certified histories. The storage holds the evidence, under a key that ends in "/evidence".
+ * - key_refused: a gateway says that the key may not read the account, as after a key rotation, and no other served the request.
  * - unavailable: no gateway gave a valid response, or the module failed to load. Repeat the call.
  */
-export type ErrorCode = "invalid_input" | "unconfirmed" | "conflict" | "unavailable";
+export type ErrorCode = "invalid_input" | "unconfirmed" | "conflict" | "key_refused" | "unavailable";
 export declare class NaloraError extends Error {
     readonly code: ErrorCode;
     readonly name = "NaloraError";
