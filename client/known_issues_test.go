@@ -42,3 +42,17 @@ func TestKnownIssueRetiredUnionSignsGatewayList(t *testing.T) {
 		assert.Equal(knownissue.ExpectFailure(t), n.config.Gateways, connected.ListGateways())
 	})
 }
+
+func TestKnownIssueFutureBlockLooksCurrentLater(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{EpochDuration: 24 * time.Hour}, func(t *testing.T, n *mockNetwork) {
+		blockTime := time.Now().Add(time.Minute)
+		n.shards[0].Update(func(chain *ledgertest.Chain) { chain.AppendBlockAt(protocol.NewTimestamp(blockTime), protocol.Body{}) })
+		replay := n.captureLag(0)
+		requirePayment(t, n.openHost(), n.newPayment("", 0), client.StatusSettled)
+		time.Sleep(time.Until(blockTime))
+		n.shards[0].setFaults(replay)
+		if balance, err := n.openHost().GetBalance(t.Context()); err == nil {
+			assert.EqualValues(knownissue.ExpectFailure(t), initialBalance-10, balance.Account.Balance)
+		}
+	})
+}

@@ -8,6 +8,6 @@
 
 **Fix.** It first compares the directory with the account's debits. If an unused key has not paid under its nonce while an equal payment has executed under a nonce that the directory does not know, it refuses, and says to upgrade the other directory first. Skipping that key instead would let it pay again if no other directory has it. The reproducer was adapted to follow the refusal.
 
-**Cost.** The upgrade reads the account's stored history once. It cannot see payments that every gateway has deleted.
+**Cost.** The upgrade reads the account's stored history once. It cannot see payments that every gateway has deleted, so after a retention it refuses each key that would become `not_executed`, until that key is cancelled.
 
 **Test.** `TestKeyIsAmbiguousIfAnEqualPaymentHasExecutedUnderAnotherNonce` in the proxy.

@@ -18,13 +18,20 @@ type transferContent struct {
 }
 
 // listAmbiguousKeys returns the keys of database that have not paid under their own nonce, while an equal payment has executed under
-// a nonce to which database binds no key. It modifies debitsByNonce.
-func listAmbiguousKeys(ctx context.Context, database *pebble.DB, debitsByNonce map[uint64]transferContent) (keys []string, _ error) {
+// a nonce to which database binds no key. If a retention has deleted entries, usedNonces is not nil, and any such key whose result
+// would be not_executed counts too. It modifies debitsByNonce.
+func listAmbiguousKeys(
+	ctx context.Context, database *pebble.DB, debitsByNonce map[uint64]transferContent, usedNonces *protocol.Nonces,
+) (keys []string, _ error) {
 	unpaidKeys := map[transferContent][]string{}
 	err := scanPayments(ctx, database, func(key string, stored *storedPayment) {
-		if content := (transferContent{stored.recipient, stored.amount, string(stored.reference)}); debitsByNonce[stored.nonce] == content {
+		content := transferContent{stored.recipient, stored.amount, string(stored.reference)}
+		switch debit, hasDebit := debitsByNonce[stored.nonce]; {
+		case debit == content:
 			delete(debitsByNonce, stored.nonce)
-		} else {
+		case usedNonces != nil && (hasDebit || usedNonces.IsUnused(stored.nonce)):
+			keys = append(keys, key)
+		default:
 			unpaidKeys[content] = append(unpaidKeys[content], key)
 		}
 	})
@@ -42,8 +49,9 @@ func checkOtherDirectories(ctx context.Context, account *client.Account, databas
 	if err != nil {
 		return err
 	}
-	debitsByNonce := map[uint64]transferContent{}
+	debitsByNonce, entryCount := map[uint64]transferContent{}, uint64(0)
 	err = account.ReadStoredEntries(ctx, 0, balance.Account.EntryCount, func(entry *protocol.Receipt) {
+		entryCount++
 		if entry.Kind == protocol.ReceiptDebit && entry.Operation == protocol.KindTransfer && entry.PaymentKey.IsZero() {
 			debitsByNonce[entry.Nonce] = transferContent{entry.Counterparty, entry.Amount, string(entry.Reference)}
 		}
@@ -51,7 +59,12 @@ func checkOtherDirectories(ctx context.Context, account *client.Account, databas
 	if err != nil {
 		return err
 	}
-	keys, err := listAmbiguousKeys(ctx, database, debitsByNonce)
+	var usedNonces *protocol.Nonces
+	cause := "equal payments have executed"
+	if entryCount < balance.Account.EntryCount {
+		usedNonces, cause = &balance.Account.Nonces, "equal payments may be among the entries that the gateways have deleted"
+	}
+	keys, err := listAmbiguousKeys(ctx, database, debitsByNonce, usedNonces)
 	if err != nil {
 		return err
 	}
@@ -63,8 +76,9 @@ func checkOtherDirectories(ctx context.Context, account *client.Account, databas
 		}
 	}
 	if len(unusedKeys) > 0 {
-		return fmt.Errorf("the keys %q have not paid from this state directory, but equal payments have executed; "+
-			"first upgrade the directory that has paid them, or if there is none, run 'nalora wallet cancel --key' for each", unusedKeys)
+		return fmt.Errorf("the keys %q have not paid from this state directory, but %s; "+
+			"first upgrade the directory that has paid them, or if there is none, run 'nalora wallet cancel --key' for each",
+			unusedKeys, cause)
 	}
 	return err
 }

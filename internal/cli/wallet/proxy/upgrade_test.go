@@ -32,9 +32,17 @@ func TestKeyIsAmbiguousIfAnEqualPaymentHasExecutedUnderAnotherNonce(t *testing.T
 	} {
 		require.NoError(t, database.Set([]byte(key), codec.Encode(&stored), nil))
 	}
-	keys, err := listAmbiguousKeys(t.Context(), database, map[uint64]transferContent{1: {amount: 5}, 2: {amount: 1}, 3: {amount: 25}})
+	keys, err := listAmbiguousKeys(t.Context(), database, map[uint64]transferContent{1: {amount: 5}, 2: {amount: 1}, 3: {amount: 25}}, nil)
 	require.NoError(t, err)
 	require.Equal(t, []string{"displaced"}, keys)
+
+	var usedNonces protocol.Nonces
+	for nonce := range uint64(4) {
+		usedNonces.Use(nonce + 1)
+	}
+	keys, err = listAmbiguousKeys(t.Context(), database, map[uint64]transferContent{2: {amount: 1}}, &usedNonces)
+	require.NoError(t, err)
+	require.Equal(t, []string{"displaced", "unpaid"}, keys, "a retention has deleted the other debits")
 }
 
 func FuzzStoredPayment(f *testing.F) { codectest.Fuzz(f, &samplePayment) }
