@@ -15,10 +15,10 @@ import (
 )
 
 // captureLag returns the fault of a gateway that keeps serving the payer's present state.
-func (n *mockNetwork) captureLag(checkpointHeight uint64) *gatewayFault {
+func (n *mockNetwork) captureLag() *gatewayFault {
 	token, err := n.openHost().IssueToken(n.t.Context(), protocol.ScopeBalance)
 	require.NoError(n.t, err)
-	view, err := n.shards[0].FetchAccount(n.t.Context(), token, checkpointHeight, 0)
+	view, err := n.shards[0].FetchAccount(n.t.Context(), token, 0, 0)
 	require.NoError(n.t, err)
 	return &gatewayFault{laggingView: view}
 }
@@ -28,7 +28,7 @@ func TestBalanceUnderAFutureBlockTimeIsCurrentOnlyIfTheShardAdvances(t *testing.
 		n.shards[0].Update(func(chain *ledgertest.Chain) {
 			chain.AppendBlockAt(protocol.NewTimestamp(time.Now().Add(time.Hour)), protocol.Body{})
 		})
-		n.shards[0].gateways[0].fault.Store(n.captureLag(0))
+		n.shards[0].gateways[0].fault.Store(n.captureLag())
 		running := n.openHost()
 		requirePayment(t, running, n.newPayment("", 0), client.StatusSettled)
 		time.Sleep(25 * time.Second)
@@ -58,7 +58,7 @@ func TestBalanceUnderAFutureBlockTimeIsCurrentOnlyIfTheShardAdvances(t *testing.
 func TestBalanceIncludesAPaymentOfAnotherClientWithTheSameStore(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
 		time.Sleep(2 * idleBlockInterval)
-		wallet, owner, lag := n.newPhone(), n.GetAccount(0, 1), n.captureLag(0)
+		wallet, owner, lag := n.newPhone(), n.GetAccount(0, 1), n.captureLag()
 		running := wallet.openClient()
 		_, err := running.GetHeader(t.Context(), 0)
 		require.NoError(t, err)
@@ -95,7 +95,7 @@ func TestRunningClientHaltsOnEvidenceThatAnotherHasStored(t *testing.T) {
 func TestFeedResumesAfterAnEntryThatOnlyStaleGatewaysLack(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
 		time.Sleep(2 * idleBlockInterval)
-		lag := n.captureLag(0)
+		lag := n.captureLag()
 		for range 2 {
 			requirePayment(t, n.openHost(), n.newPayment("", 0), client.StatusSettled)
 		}

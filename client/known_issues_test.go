@@ -47,7 +47,7 @@ func TestKnownIssueFutureBlockLooksCurrentLater(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{EpochDuration: 24 * time.Hour}, func(t *testing.T, n *mockNetwork) {
 		blockTime := time.Now().Add(time.Minute)
 		n.shards[0].Update(func(chain *ledgertest.Chain) { chain.AppendBlockAt(protocol.NewTimestamp(blockTime), protocol.Body{}) })
-		replay := n.captureLag(0)
+		replay := n.captureLag()
 		requirePayment(t, n.openHost(), n.newPayment("", 0), client.StatusSettled)
 		time.Sleep(time.Until(blockTime))
 		n.shards[0].setFaults(replay)

@@ -8,4 +8,4 @@
 
 **Cost.** A read that takes over 1 s needs a header of at most 9 s.
 
-**Test.** `TestSlowReadLeavesTimeForItsCaller` in `lightclient`. The large wake-up needs 32 cores, and was not repeated.
+**Test.** `TestSlowReadLeavesTimeForItsCaller` in `lightclient`. The large wake-up needs 32 cores, and was not repeated. One with a single shard on 3 cores held, but its reads were not slow: the longest gap between the check and the recorder was 23 ms.
