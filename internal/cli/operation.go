@@ -21,7 +21,8 @@ var rejectionCauses = map[protocol.RejectionReason]string{
 	protocol.ReasonNotAdmitted:       "the validator has left, or was removed or ejected, and needs a new admission",
 	protocol.ReasonNotRegistered:     "run 'nalora validator join' first",
 	protocol.ReasonAlreadyMember:     "the validator has joined; 'nalora validator bond' raises its stake",
-	protocol.ReasonKeyInUse:          "another validator has this consensus key, or has or had this node key",
+	protocol.ReasonKeyInUse: "another validator has or had one of these keys, or the proof names the consensus key " +
+		"with which this one left, and must be made again",
 	protocol.ReasonInvalidKeyProof:   "the key proof is not signed for this owner and network",
 	protocol.ReasonStakeLimit:        "the validator would hold 1/3 of the shard's stake or more",
 	protocol.ReasonInsufficientBond:  "no bond would remain; 'nalora validator leave' unbonds everything",

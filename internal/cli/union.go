@@ -190,12 +190,20 @@ func newUnionSubmitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		dropSurplusApprovals(merged)
 		nextStep := "Admitted validators can join now, and exits wait for them; everything else takes effect at an epoch boundary."
 		if action := merged.Action; action != nil {
 			nextStep = fmt.Sprintf("The action %s on %s has taken effect.", action.Kind, action.Account)
 		}
 		return executeOperation(ctx, run, protocol.NewResolutionOperation(merged), nextStep)
 	})
+}
+
+// dropSurplusApprovals makes resolution fit a transaction, since more signers than the threshold may have approved it.
+func dropSurplusApprovals(resolution *protocol.Resolution) {
+	for len(resolution.Approvals) > 1 && len(codec.Encode(resolution)) > protocol.MaxPayloadBytes {
+		resolution.Approvals = resolution.Approvals[:len(resolution.Approvals)-1]
+	}
 }
 
 // mergeResolutions returns the one resolution of which paths are copies, with the approvals of all.

@@ -18,3 +18,5 @@
 
 **Again after a restore.** An independent test of the operator's tools at e29bc12 restored the two key files, which lack the lock file, and the fault returned. A proof now names the stored key
 only if the directory still has the vote log of `init`, has no lock file, and the genesis does not name the key. A whole copy of a joiner's directory from before its first start still looks unused.
+A proof that version 3 made names the stored key too. So a block of version 4 rejects a former member's registration of the key with which it left (`TestFormerMemberJoinsAgainWithItsNodeKey`).
+The finder's script for that case expects a member, and now gets the refusal.

@@ -13,3 +13,6 @@
 **Cost.** None.
 
 **Tests.** `TestReadOnlyKeyFileIsMadeWritableAndErased`, `TestFailedErasureCanBeRepeated`, `TestRetiredNodeLearnsOfARefusalThatFollowsTheReplication`, and a case of `TestEjectedValidatorErasesItsKeyOnceTheNextCommitteeHasFinalizedABlock`. The reproducer fails at 48128eb and passes now.
+
+**A failed overwrite.** An independent test at e29bc12 made the write of zeros fail. The file was already unlinked, so the next attempt found nothing and reported success. The signer now keeps
+the descriptor until the write succeeds (`TestFailedOverwriteIsRepeatedAfterTheUnlink`). A restart closes it, after which no program can reach those blocks.

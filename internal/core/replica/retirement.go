@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -106,8 +107,8 @@ func (r *Replica) findStoredKey(record *protocol.Validator, includesPending bool
 // isErasurePending reports whether a retired validator still stores a key that it must erase.
 func (r *Replica) isErasurePending() bool {
 	record := r.findRegistration()
-	if record == nil {
-		return false
+	if record == nil || r.erasureErr != nil {
+		return r.erasureErr != nil
 	}
 	_, isFound := r.findStoredKey(record, record.Stake > 0)
 	return isFound || r.config.Signer.StoredConsensusKey() != nil
@@ -115,16 +116,23 @@ func (r *Replica) isErasurePending() bool {
 
 // eraseRetiredKeys erases the consensus keys that finalized state has superseded. The next call repeats a failed erasure.
 func (r *Replica) eraseRetiredKeys(now time.Time) {
+	err := cmp.Or(r.eraseSupersededKeys(now), r.config.Signer.OverwriteUnlinkedFiles())
+	if err != nil && r.erasureErr == nil {
+		r.config.Logger.Error("cannot erase a retired consensus key", "error", err)
+	}
+	r.erasureErr = err
+}
+
+func (r *Replica) eraseSupersededKeys(now time.Time) (err error) {
 	committed, signer, record := r.chain.State().Committed(), r.config.Signer, r.findRegistration()
 	if record == nil {
-		return
+		return nil
 	}
 	// An old tip alone proves nothing: the validator may have registered again since.
 	isRetired, epoch := r.isRetired(now), committed.Committee.Document.Epoch
 	isRefused := isRetired && !r.isTipRecent(now) && r.syncer.IsRefusedBySuccessors()
 	// The pending key of a state in which it was still a member took effect before the exit.
 	key, isFound := r.findStoredKey(record, isRefused && record.Stake > 0)
-	var err error
 	switch {
 	case isRefused || (isFound && isRetired && r.isTipRecent(now)):
 		if isFound {
@@ -134,13 +142,8 @@ func (r *Replica) eraseRetiredKeys(now time.Time) {
 			err = signer.EraseConsensusKeys()
 		}
 	// Until a block follows the closing one, a power loss can take its only certificate, and the old key must sign again.
-	case !isFound || committed.Header.IsClosing():
-		return
-	default:
+	case isFound && !committed.Header.IsClosing():
 		err = signer.EraseKeysBefore(key, epoch)
 	}
-	if err != nil && r.erasureErr == nil {
-		r.config.Logger.Error("cannot erase a retired consensus key", "error", err)
-	}
-	r.erasureErr = err
+	return err
 }

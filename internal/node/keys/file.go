@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -95,40 +94,4 @@ func writeKeyFile(fileSystem vfs.FS, path string, key *protocol.PrivateKey, epoc
 		return fmt.Errorf("write key file: %w", err)
 	}
 	return nil
-}
-
-// eraseFile calls unlinkFile, which must durably replace or remove the existing file at path, and
-// then overwrites that file's blocks. In this order a crash never leaves a damaged file at path.
-func eraseFile(fileSystem vfs.FS, path string, unlinkFile func() error) (err error) {
-	info, err := fileSystem.Stat(path)
-	if err == nil && info.Mode().Perm()&0o200 == 0 {
-		err = os.Chmod(path, 0o600)
-	}
-	if err != nil {
-		return err
-	}
-	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	if err := unlinkFile(); err != nil {
-		return err
-	}
-	_, err = file.WriteAt(make([]byte, maxFileBytes), 0)
-	return errors.Join(err, file.Sync())
-}
-
-// removeKeyFile erases the file at path, if it exists.
-func removeKeyFile(fileSystem vfs.FS, path string) error {
-	err := eraseFile(fileSystem, path, func() error {
-		if err := fileSystem.Remove(path); err != nil {
-			return err
-		}
-		return store.SyncDirectory(fileSystem, fileSystem.PathDir(path))
-	})
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
 }

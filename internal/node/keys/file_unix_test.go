@@ -50,7 +50,7 @@ func TestReadOnlyKeyFileIsMadeWritableAndErased(t *testing.T) {
 	fileSystem, path := &modeSamplingFS{FS: vfs.Default}, filepath.Join(t.TempDir(), ConsensusKeyFile)
 	require.NoError(t, CreateFile(vfs.Default, path, protocol.GeneratePrivateKey()))
 	require.NoError(t, os.Chmod(path, 0o400))
-	require.NoError(t, removeKeyFile(fileSystem, path))
+	require.NoError(t, (&Signer{fileSystem: fileSystem}).removeKeyFile(path))
 	require.Equal(t, []fs.FileMode{0o600}, fileSystem.modes)
 	require.NoFileExists(t, path)
 }

@@ -187,3 +187,22 @@ func TestFailedErasureCanBeRepeated(t *testing.T) {
 	require.NoError(t, signer.EraseConsensusKeys())
 	require.Nil(t, loadSigner(t, fileSystem).StoredConsensusKey())
 }
+
+func TestFailedOverwriteIsRepeatedAfterTheUnlink(t *testing.T) {
+	fileSystem, isFailing := createSigner(t), true
+	oldFile, err := fileSystem.Open(signerDirectory + "/" + keys.ConsensusKeyFile)
+	require.NoError(t, err)
+	signer := loadSigner(t, errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing && operation.Kind == errorfs.OpFileWriteAt {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})))
+	require.Error(t, signer.EraseConsensusKeys())
+	require.Error(t, signer.OverwriteUnlinkedFiles())
+	isFailing = false
+	require.NoError(t, signer.OverwriteUnlinkedFiles())
+	content, err := io.ReadAll(oldFile)
+	require.NoError(t, err)
+	require.Empty(t, strings.Trim(string(content), "\x00"))
+}

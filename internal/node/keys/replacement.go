@@ -65,7 +65,7 @@ func (s *Signer) eraseReplacementsThrough(registeredKey protocol.PublicKey, epoc
 		}
 	}
 	for range erasedCount {
-		if err := removeKeyFile(s.fileSystem, s.joinPath(s.replacements[0].fileName)); err != nil {
+		if err := s.removeKeyFile(s.joinPath(s.replacements[0].fileName)); err != nil {
 			return err
 		}
 		s.replacements = slices.Delete(s.replacements, 0, 1)

@@ -68,6 +68,8 @@ type Signer struct {
 	nodeKey      *protocol.PrivateKey
 	current      keyChain         // Empty on a gateway, and after EraseConsensusKeys.
 	replacements []replacementKey // Oldest first.
+	// unlinkedFiles still hold erased keys. Only these descriptors reach their blocks.
+	unlinkedFiles []vfs.File
 }
 
 // CreateSigner creates a signer directory of mode 0700. consensusKey is nil for a gateway. It
@@ -185,7 +187,7 @@ func (s *Signer) EraseKeysBefore(registeredKey protocol.PublicKey, epoch uint64)
 		// The key was announced in the previous epoch at the latest; a step is due if epoch is a multiple of KeyStepEpochs.
 		announcedEpoch := max(epoch, 1) - 1
 		path := s.joinPath(ConsensusKeyFile)
-		err := eraseFile(s.fileSystem, path, func() error { return writeKeyFile(s.fileSystem, path, key, announcedEpoch) })
+		err := s.eraseFile(path, func() error { return writeKeyFile(s.fileSystem, path, key, announcedEpoch) })
 		if errors.Is(err, fs.ErrNotExist) {
 			err = writeKeyFile(s.fileSystem, path, key, announcedEpoch)
 		}
@@ -200,7 +202,7 @@ func (s *Signer) EraseKeysBefore(registeredKey protocol.PublicKey, epoch uint64)
 // EraseConsensusKeys erases the consensus key of a validator that has left. Replacement keys stay,
 // because the operator can register one to join again. After an error the call can be repeated.
 func (s *Signer) EraseConsensusKeys() error {
-	if err := removeKeyFile(s.fileSystem, s.joinPath(ConsensusKeyFile)); err != nil {
+	if err := s.removeKeyFile(s.joinPath(ConsensusKeyFile)); err != nil {
 		return err
 	}
 	s.current = keyChain{}

@@ -145,6 +145,7 @@ func TestFormerMemberJoinsAgainWithItsNodeKey(t *testing.T) {
 	require.NotContains(t, f.closeEpoch(1, 2, 3, 4), 0)
 	f.applyOperation(f.approveAdmission(0))
 	f.requireReason(protocol.ReasonNotRegistered, protocol.NewBondOperation(f.getNodeKey(0), 7))
+	f.requireReason(protocol.ReasonKeyInUse, protocol.NewRegisterOperation(f.proveKeys(0, 0), 7))
 	f.applyOperation(protocol.NewRegisterOperation(f.proveKeys(0, 9), 7))
 	require.Equal(t, uint64(7), f.closeEpoch(0)[0])
 	require.Equal(t, uint64(17), f.getValidator(0).SumLocked())

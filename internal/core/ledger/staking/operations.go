@@ -67,6 +67,9 @@ func (t *Transition) registerValidator(validator *protocol.Validator, proof *pro
 	if validator.Stake > 0 {
 		return protocol.ReasonAlreadyMember
 	}
+	if proof.ConsensusKey == validator.ConsensusKey && !validator.IsCandidate() && !t.precedesVersion4 {
+		return protocol.ReasonKeyInUse // Its node has erased the key with which it left, or is about to.
+	}
 	if reason := t.checkKeyProof(validator, proof); reason != protocol.ReasonNone {
 		return reason
 	}
