@@ -85,7 +85,7 @@ func New(network *Network, options Options) (*Client, error) {
 	}
 	c.gateways.Store(gateways)
 	config := lightclient.Config{
-		Gateways: listSources(gateways.all), Discovery: &c.discovery, GetRoundTripTime: c.findLongestRoundTrip,
+		Gateways: listSources(gateways.all), Discovery: &c.discovery, IsResponding: c.discovery.isResponding,
 		Genesis: network.Genesis, Network: network.ID, Store: options.Checkpoints, Mode: options.Mode,
 		Witnesses:    cmp.Or(options.Witnesses, network.Witnesses),
 		MaxHeaderAge: options.MaxHeaderAge, HedgeDelay: options.HedgeDelay, QueryTimeout: options.QueryTimeout, CheckClock: c.CheckClock,

@@ -91,13 +91,6 @@ func findShortestRoundTrip(gateways []*connection) (shortest time.Duration) {
 	return shortest
 }
 
-func (c *Client) findLongestRoundTrip() (longest time.Duration) {
-	for _, gateway := range c.gateways.Load().all {
-		longest = max(longest, gateway.getRoundTripTime())
-	}
-	return longest
-}
-
 // GetHealth implements failover.Endpoint.
 func (n *connection) GetHealth() *failover.Health { return n.source.GetHealth() }
 

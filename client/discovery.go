@@ -29,6 +29,8 @@ const (
 	// A search doubles the number of gateways that it asks when all have failed, or after searchHedgeDelay plus the
 	// round trips of TCP, TLS and the request.
 	searchHedgeDelay, searchRoundTrips = 500 * time.Millisecond, 3
+	// wakeRoundTrips is twice the round trips of TCP, TLS, the account and the chain, and of TCP, TLS and the request for a witness.
+	wakeRoundTrips = 14
 	// searchInterval is the least time between two searches. While they follow each other, it doubles up to maxSearchInterval.
 	searchInterval    = 10 * time.Second
 	maxSearchInterval = 40 * time.Second
@@ -199,6 +201,14 @@ func awaitClosed(ctx context.Context, done <-chan struct{}, timeout time.Duratio
 	case <-ctx.Done():
 	case <-time.After(timeout):
 	}
+}
+
+// isResponding reports whether a gateway has announced no newer list during the last waited, or has connected so slowly that it
+// cannot have responded yet. A process that lacks CPU time measures such round trips too.
+func (d *discovery) isResponding(waited time.Duration) bool {
+	return slices.ContainsFunc(d.client.gateways.Load().all, func(opened *connection) bool {
+		return time.Since(time.Unix(0, opened.confirmedAt.Load())) < waited || waited < wakeRoundTrips*opened.getRoundTripTime()
+	})
 }
 
 // SearchGateways implements lightclient.Discovery.

@@ -42,8 +42,9 @@ type Config struct {
 	Now          func() time.Time // The default is time.Now.
 	// CheckClock, if not nil, returns an error if Now seems wrong. A failed query includes it. It decides nothing.
 	CheckClock func() error
-	// GetRoundTripTime, if not nil, returns the longest recent round trip to any gateway. It only postpones a search for gateways.
-	GetRoundTripTime func() time.Duration
+	// IsResponding, if not nil, reports whether gateways seem slow and not absent to a query that has waited so far. It only postpones
+	// a search for gateways.
+	IsResponding func(waited time.Duration) bool
 	// Discovery, if not nil, keeps the gateways current.
 	Discovery Discovery
 }
@@ -74,8 +75,8 @@ func New(config Config) (*Client, error) {
 	if config.Now == nil {
 		config.Now = time.Now
 	}
-	if config.GetRoundTripTime == nil {
-		config.GetRoundTripTime = func() time.Duration { return 0 }
+	if config.IsResponding == nil {
+		config.IsResponding = func(time.Duration) bool { return false }
 	}
 	if config.CheckClock == nil {
 		config.CheckClock = func() error { return nil }

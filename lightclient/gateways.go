@@ -13,8 +13,8 @@ import (
 // SearchDelay is the time without a result after which a request has Discovery search for other gateways.
 const SearchDelay = 3 * time.Second
 
-// wakeRoundTrips covers TCP, TLS and the requests for an account and its chain, and the same again for the witnesses.
-const wakeRoundTrips = 8
+// maxSearchDelay replaces SearchDelay while the gateways are only slow. It leaves a third of DefaultQueryTimeout to other gateways.
+const maxSearchDelay = 20 * time.Second
 
 var errGatewaysReplaced = errors.New("the gateway list was replaced")
 
@@ -32,12 +32,11 @@ func (noDiscovery) SearchGateways(context.Context)         {}
 func (noDiscovery) AwaitAnnouncedGateways(context.Context) {}
 
 // searchUnlessProgressing searches for gateways once a query has waited for SearchDelay. The search costs each of a crowd of waking
-// wallets three more connections, so it waits for up to witnessTimeout while witnesses are being asked or slow round trips explain
-// the wait. Those also show that this process lacks CPU time.
+// wallets three more connections, so it is postponed while witnesses are being asked or the gateways are responding.
 func (s *shardState) searchUnlessProgressing(ctx context.Context) {
 	for waited := SearchDelay; ctx.Err() == nil; waited += SearchDelay {
-		isExplained := s.unconfirmedPageCount.Load() > 0 || waited < wakeRoundTrips*s.config.GetRoundTripTime()
-		if !isExplained || waited > witnessTimeout {
+		isExplained := s.unconfirmedPageCount.Load() > 0 || s.config.IsResponding(waited)
+		if !isExplained || waited > maxSearchDelay {
 			s.config.Discovery.SearchGateways(ctx)
 			return
 		}

@@ -86,14 +86,14 @@ type searchCounter struct{ atomic.Int64 }
 func (c *searchCounter) SearchGateways(context.Context)       { c.Add(1) }
 func (*searchCounter) AwaitAnnouncedGateways(context.Context) {}
 
-func TestSlowWitnessesAndSlowRoundTripsStartNoSearch(t *testing.T) {
+func TestSlowWitnessesAndSlowGatewaysStartNoSearch(t *testing.T) {
 	for _, roundTrip := range []time.Duration{0, 2 * time.Second} {
 		runAfterSleep(t, func(t *testing.T, f *fixture) {
 			provider := &mockProvider{Provider: &slowWitness{f.shards[0], time.Now().Add(8 * time.Second)}, roundTrip: 2 * roundTrip}
 			var searches searchCounter
 			client, err := lightclient.New(lightclient.Config{
 				Genesis: f.network.Genesis, Gateways: newGateways(0, provider, provider, provider), Discovery: &searches,
-				Now: f.getTip().Time.Time, GetRoundTripTime: func() time.Duration { return roundTrip },
+				Now: f.getTip().Time.Time, IsResponding: func(time.Duration) bool { return roundTrip > 0 },
 			})
 			require.NoError(t, err)
 			_, err = client.GetBalance(t.Context(), f.newToken(f.owner))

@@ -30,7 +30,8 @@ func (p *Pool) recordDelivery(consumedCount int) {
 // checkDelivery updates isUndelivered. It is false during a stall, when no other gateway could deliver either.
 func (p *Pool) checkDelivery(now time.Time) {
 	wasUndelivered := p.isUndelivered
-	p.isUndelivered = p.undeliveredDuration >= deliveryTimeout && now.Sub(p.committedAt) <= stallTimeout && (wasUndelivered || !p.isLagging())
+	p.isUndelivered = p.undeliveredDuration >= deliveryTimeout && now.Sub(p.committedAt) <= stallTimeout &&
+		(wasUndelivered || !p.isLagging())
 	if !p.isUndelivered || wasUndelivered {
 		return
 	}
