@@ -10,12 +10,13 @@ import (
 
 // callStart is what the client knew about the fee of a shard when a payment's call started.
 type callStart struct {
-	shard     protocol.ShardID
-	startedAt time.Time
-	epoch     uint64 // This epoch had begun.
-	fee       uint64 // The newest verified one, if hasFee.
-	hasFee    bool
-	feeEpoch  uint64 // Of fee, unless it is from stored.
+	shard       protocol.ShardID
+	startedAt   time.Time
+	epoch       uint64 // This epoch had begun.
+	fee         uint64 // The newest verified one, if hasFee.
+	hasFee      bool
+	feeEpoch    uint64 // Of fee, if hasFeeEpoch.
+	hasFeeEpoch bool
 	// isFeeCurrent states that the epoch of fee had not reached its scheduled end.
 	isFeeCurrent bool
 	stored       *SigningState // Nil if the client has read a tariff, or has no such state.
@@ -45,8 +46,10 @@ func (a *Account) findCallStart(ctx context.Context) callStart {
 	if cached := c.tariffs[shard].Load(); cached != nil {
 		start.isFeeCurrent = cached.epoch >= start.epoch && !c.mayHavePassed(shard, checkpoint.Document.EndsAt)
 		start.epoch, start.fee, start.feeEpoch, start.hasFee = max(start.epoch, cached.epoch), cached.Fee, cached.epoch, true
+		start.hasFeeEpoch = true
 	} else if start.stored = a.loadSigningState(); start.stored != nil {
 		start.fee, start.hasFee, start.isFeeCurrent = start.stored.Fee, true, !c.mayHavePassed(shard, start.stored.FeeEndsAt)
+		start.feeEpoch, start.hasFeeEpoch = start.epoch, start.stored.FeeEndsAt == checkpoint.Document.EndsAt
 	}
 	return start
 }
@@ -66,7 +69,7 @@ func (c *Client) findDefaultFeeLimit(ctx context.Context, start callStart) (uint
 	switch {
 	case tariff.epoch <= start.epoch || lateness <= 0 || (isRecent && !start.hasFee):
 		return tariff.Fee, nil
-	case isRecent || start.isFeeCurrent || (start.stored == nil && tariff.epoch == start.feeEpoch+1):
+	case isRecent || start.isFeeCurrent || (start.hasFeeEpoch && tariff.epoch == start.feeEpoch+1):
 		return min(tariff.Fee, start.fee), nil
 	}
 	return 0, nil

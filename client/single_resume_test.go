@@ -50,3 +50,29 @@ func TestStallPastTheEndOfAnEpochCostsOnlyTheWitnessesInTheirTurn(t *testing.T) 
 		})
 	}
 }
+
+func TestPhoneThatPaysInAnOverdueEpochAsksOneGatewayForTheFee(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{EpochDuration: time.Minute, Fee: 2}, func(t *testing.T, n *mockNetwork) {
+		wallet := n.newPhone()
+		wallet.settlePayment(0)
+		n.shards[0].setFaults(&reportsStalls)
+		n.shards[0].stallFor(100 * time.Second)
+		time.Sleep(80 * time.Second)
+		previousCount, requestCounts := n.countHTTPRequests(), make(chan int64, 1)
+		time.AfterFunc(10*time.Second, func() { requestCounts <- n.countHTTPRequests() })
+		wallet.settlePayment(0)
+		require.EqualValues(t, 1+2+1, <-requestCounts-previousCount) // The fee, its witnesses and the transfer.
+	})
+}
+
+func TestStoredFeeOfAnOverdueEpochIsTheLimitIfItsReadOutlastsTheStall(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{EpochDuration: time.Minute, Fee: 2}, func(_ *testing.T, n *mockNetwork) {
+		wallet := n.newPhone()
+		wallet.settlePayment(0)
+		n.shards[0].stallFor(100 * time.Second)
+		time.Sleep(80 * time.Second)
+		n.shards[0].setFaults(&gatewayFault{isPaused: true})
+		time.AfterFunc(21*time.Second, func() { n.shards[0].setFaults(nil) })
+		wallet.settlePayment(0)
+	})
+}

@@ -83,9 +83,11 @@ func (c *Client) fetchTariff(shard protocol.ShardID) (*epochTariff, error) {
 }
 
 // mayBeOutdated reports whether tariff is of an epoch that should have ended long ago. Its gateway lags, or the shard has stalled.
+// If witnesses confirm the latter, every new phone would ask all gateways in vain.
 func (c *Client) mayBeOutdated(shard protocol.ShardID, tariff *epochTariff) bool {
 	checkpoint, err := c.GetCheckpoint(shard)
-	return err == nil && (tariff.epoch < checkpoint.Document.Epoch || c.isHeaderOld(checkpoint.Document.EndsAt))
+	return err == nil && (tariff.epoch < checkpoint.Document.Epoch ||
+		c.isHeaderOld(checkpoint.Document.EndsAt) && !c.verifier.IsConfirmedOpen(shard))
 }
 
 // acceptTariff verifies proof, and makes it the tariff of the shard of source, unless the client has one of a later epoch.
