@@ -29,8 +29,8 @@ const (
 	// A search doubles the number of gateways that it asks when all have failed, or after searchHedgeDelay plus the
 	// round trips of TCP, TLS and the request.
 	searchHedgeDelay, searchRoundTrips = 500 * time.Millisecond, 3
-	// wakeRoundTrips is twice the round trips of TCP, TLS, the account and the chain, and of TCP, TLS and the request for a witness.
-	wakeRoundTrips = 14
+	// maxSilenceAfterConnect is how long a query takes a gateway that has accepted its connection to be only busy.
+	maxSilenceAfterConnect = 9 * time.Second
 	// searchInterval is the least time between two searches. While they follow each other, it doubles up to maxSearchInterval.
 	searchInterval    = 10 * time.Second
 	maxSearchInterval = 40 * time.Second
@@ -203,11 +203,11 @@ func awaitClosed(ctx context.Context, done <-chan struct{}, timeout time.Duratio
 	}
 }
 
-// isResponding reports whether a gateway has announced no newer list during the last waited, or has connected so slowly that it
-// cannot have responded yet. A process that lacks CPU time measures such round trips too.
+// isResponding reports whether a gateway has announced no newer list during the last waited, or may still be about to.
 func (d *discovery) isResponding(waited time.Duration) bool {
 	return slices.ContainsFunc(d.client.gateways.Load().all, func(opened *connection) bool {
-		return time.Since(time.Unix(0, opened.confirmedAt.Load())) < waited || waited < wakeRoundTrips*opened.getRoundTripTime()
+		return time.Since(time.Unix(0, opened.confirmedAt.Load())) < waited ||
+			waited < maxSilenceAfterConnect && time.Since(time.Unix(0, opened.getConnectedAt())) < waited
 	})
 }
 

@@ -39,6 +39,8 @@ type transport struct {
 
 func (*transport) startMultiplexing() {}
 
+func (*transport) getConnectedAt() int64 { return 0 }
+
 func (*transport) getRoundTripTime() time.Duration { return 0 }
 
 func (n *connection) newService() api.GatewayServiceClient {
