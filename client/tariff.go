@@ -71,23 +71,7 @@ func (c *Client) fetchTariff(shard protocol.ShardID) (*epochTariff, error) {
 		}
 		return c.acceptTariff(ctx, source, &proof)
 	}
-	tariff, err := lightclient.Query(c.ctx, c.verifier, shard, fetchFrom)
-	if err != nil || !c.mayBeOutdated(shard, tariff) {
-		return tariff, err
-	}
-	c.askAllGateways(c.ctx, shard, func(ctx context.Context, source *lightclient.Gateway) bool {
-		tariff, err := fetchFrom(ctx, source)
-		return err == nil && !c.mayBeOutdated(shard, tariff)
-	})
-	return c.tariffs[shard].Load(), nil
-}
-
-// mayBeOutdated reports whether tariff is of an epoch that should have ended long ago. Its gateway lags, or the shard has stalled.
-// If witnesses confirm the latter, every new phone would ask all gateways in vain.
-func (c *Client) mayBeOutdated(shard protocol.ShardID, tariff *epochTariff) bool {
-	checkpoint, err := c.GetCheckpoint(shard)
-	return err == nil && (tariff.epoch < checkpoint.Document.Epoch ||
-		c.isHeaderOld(checkpoint.Document.EndsAt) && !c.verifier.IsConfirmedOpen(shard))
+	return lightclient.Query(c.ctx, c.verifier, shard, fetchFrom)
 }
 
 // acceptTariff verifies proof, and makes it the tariff of the shard of source, unless the client has one of a later epoch.

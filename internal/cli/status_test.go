@@ -9,7 +9,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -59,24 +58,27 @@ func TestBalanceAfterShardRestartHasSettledPayment(t *testing.T) {
 func TestStatusIgnoresLaggingGateway(t *testing.T) {
 	user := newTerminal(t)
 	user.startDevnet("--shards", "1")
+	var firstResponse atomic.Pointer[httptest.ResponseRecorder]
 	user.replaceFirstGateway(func(gateway http.Handler) http.HandlerFunc {
-		var firstResponses sync.Map
 		return func(writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Path != api.GatewayServiceGetStatusProcedure {
+			// Only the request for the report accepts compression.
+			if request.URL.Path != api.GatewayServiceGetStatusProcedure || request.Header.Get("Accept-Encoding") == "gzip" {
 				gateway.ServeHTTP(writer, request)
 				return
 			}
 			current := httptest.NewRecorder()
 			gateway.ServeHTTP(current, request)
-			stored, _ := firstResponses.LoadOrStore(request.Header.Get("Accept-Encoding"), current)
-			first := stored.(*httptest.ResponseRecorder)
+			firstResponse.CompareAndSwap(nil, current)
+			first := firstResponse.Load()
 			for _, name := range []string{"Content-Type", "Content-Encoding"} {
 				writer.Header()[name] = first.Header()[name]
 			}
 			_, _ = writer.Write(first.Body.Bytes())
 		}
 	})
-	user.runCommand("status") // It asks every gateway for its report.
+	for firstResponse.Load() == nil {
+		user.runCommand("status")
+	}
 	time.Sleep(lightclient.DefaultMaxHeaderAge + time.Second)
 	for range 20 {
 		user.runCommand("status")

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** "the tariff names the fee and the currency" in `web/test/package.js`.
+
+**The same effect** had a callback that threw an object without a prototype, because `String` throws for it. `jsbridge.Await` now recovers from that ("a callback that throws" in the same file).

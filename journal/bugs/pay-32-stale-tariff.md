@@ -12,4 +12,4 @@
 
 **Test.** `TestIdleClientReadsTheFeeOfANewEpoch` in `client`.
 
-**A lagging gateway.** A new client took its fee from one gateway at any age. If that fee's epoch ended over 10 s ago, it now asks the others too, for up to 1 s (`TestNewClientIgnoresTheFeeOfALaggingGateway`).
+**A lagging gateway** cannot give a new client the fee of an epoch that has ended, because witnesses must confirm that an overdue epoch is open (`TestNewClientIgnoresTheFeeOfALaggingGateway`). Asking all gateways as well was tried, and only added requests in a stall.

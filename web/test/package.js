@@ -217,3 +217,10 @@ void test("two signings of one payment under a nonce that its payer chose have o
     assert.deepEqual(await wallet.submitPayment(signed), { id: signings[0].id, status: "settled", isFinal: true });
   }
 });
+
+void test("a callback that throws an object without a prototype fails only its call", async () => {
+  const options = await generateOptions(pageUrl, 0);
+  const failing = await Wallet.open({ ...options, signer: { ...options.signer, sign: () => Promise.reject(Object.create(null)) } });
+  await assert.rejects(failing.getBalance(), { code: "unavailable" });
+  assert.equal((await (await Wallet.open(options)).getBalance()).exists, false);
+});

@@ -22,7 +22,7 @@ func Await(ctx context.Context, promise js.Value) (js.Value, error) {
 	}
 	onValue = js.FuncOf(func(_ js.Value, arguments []js.Value) any { return settle(settlement{value: arguments[0]}) })
 	onError = js.FuncOf(func(_ js.Value, arguments []js.Value) any {
-		return settle(settlement{err: errors.New(js.Global().Call("String", arguments[0]).String())})
+		return settle(settlement{err: convertReason(arguments[0])})
 	})
 	promise.Call("then", onValue, onError)
 	select {
@@ -31,6 +31,16 @@ func Await(ctx context.Context, promise js.Value) (js.Value, error) {
 	case <-ctx.Done():
 		return js.Value{}, ctx.Err()
 	}
+}
+
+// convertReason returns the error for the reason of a rejected promise. String throws for an object without a prototype.
+func convertReason(reason js.Value) (err error) {
+	defer func() {
+		if recover() != nil {
+			err = errors.New("a callback has thrown a value without a text")
+		}
+	}()
+	return errors.New(js.Global().Call("String", reason).String())
 }
 
 // CopyFromArray returns the content of a Uint8Array.
