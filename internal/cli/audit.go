@@ -12,6 +12,7 @@ import (
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/config/genesis"
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/gateway"
 	"github.com/nalora/nalora/internal/node"
 	"github.com/nalora/nalora/protocol"
 )
@@ -64,7 +65,7 @@ func runAudit(command *cobra.Command, trusted *protocol.Genesis, paths []string)
 	report, err := audit.VerifyChains(command.Context(), configs, func(blockCount, totalBlockCount uint64) {
 		setTotal.Do(func() { bar.ChangeMax64(int64(totalBlockCount)) })
 		_ = bar.Add64(int64(blockCount))
-	})
+	}, gateway.VerifyReceipts)
 	_ = bar.Clear()
 	if err != nil {
 		return err

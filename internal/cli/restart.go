@@ -128,7 +128,8 @@ func newProposeRestartCommand() *cobra.Command {
 			return err
 		}
 		order.Network, order.Shard, order.Epoch = status.Network, status.Shard, status.Epoch
-		order.IssuedAt, order.BlockView, order.BlockHash = protocol.NewTimestamp(time.Now()), status.NotarizedView, status.RestartBlock
+		order.IssuedAt = protocol.NewTimestamp(time.Now())
+		order.BlockView, order.BlockHash = uint64(status.NotarizedView), status.RestartBlock
 		return saveRestartOrder(command, outputPath, &order)
 	})
 	command.Flags().StringVar(&outputPath, "output", "restart.json", "write the order to this `file`")

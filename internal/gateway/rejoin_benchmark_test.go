@@ -60,7 +60,7 @@ func readView(b *testing.B, validator *devnet.Node) uint64 {
 	defer response.Body.Close()
 	var status replica.Status
 	require.NoError(b, json.NewDecoder(response.Body).Decode(&status))
-	return status.View
+	return uint64(status.View)
 }
 
 // startOnOneCore starts or restarts validator, pinned to a core that no other validator uses.

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,7 +10,11 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-const hashesPerRun = 1 << 14
+const (
+	hashesPerRun = 1 << 14
+	// maxSplitGaps is the number of gaps from which BackfillPastHole splits none.
+	maxSplitGaps = 1024
+)
 
 // Gap is a range of heights that a snapshot skipped. The header hashes from NextHash and the blocks
 // from NextBlock are missing, up to End-1. Hashes come first: they are small, wallets need them to
@@ -100,19 +105,66 @@ func (c *Chain) HasBackfillRoom(byteCount uint64) bool { return c.config.Budget.
 // BackfillBlocks verifies and stores consecutive runs that start at gap.NextBlock off the loop, and then calls
 // done. With a retention, they may start later if the first block has expired. There must be at least one.
 func (c *Chain) BackfillBlocks(gap Gap, runs []Run, done func(now time.Time, err error)) {
+	c.backfillBlocks(gap, runs, false, done)
+}
+
+// BackfillPastHole is BackfillBlocks for runs that may start at any height of gap. The heights below them become a gap of their own.
+func (c *Chain) BackfillPastHole(gap Gap, runs []Run, done func(now time.Time, err error)) {
+	c.backfillBlocks(gap, runs, len(c.ListGaps()) < maxSplitGaps, done)
+}
+
+func (c *Chain) backfillBlocks(gap Gap, runs []Run, maySplit bool, done func(now time.Time, err error)) {
 	var firstHeight, end uint64
+	stored := gap
 	c.startJob(func() (err error) {
 		firstHeight, end, err = c.storeRuns(gap, runs)
+		if late, isLate := errors.AsType[*lateRunError](err); isLate && maySplit && gap.NextBlock < late.height && late.height < gap.End {
+			stored.NextBlock = late.height
+			firstHeight, end, err = c.storeRuns(stored, runs)
+		}
 		return err
 	}, func(now time.Time, err error) {
-		if firstHeight == gap.NextBlock {
+		if firstHeight == stored.NextBlock {
 			firstHeight = 0
+		}
+		if err == nil && stored != gap {
+			c.splitGap(gap.End, stored.NextBlock)
 		}
 		if err == nil {
 			c.advanceGap(Gap{NextBlock: end, End: gap.End}, firstHeight)
 		}
 		done(now, err)
 	})
+}
+
+// splitGap divides the gap with end at height, if that is within its missing blocks.
+func (c *Chain) splitGap(end, height uint64) {
+	c.updateManifest(true, func(next *manifest) {
+		if index := slices.IndexFunc(next.gaps, func(gap Gap) bool { return gap.End == end && gap.NextBlock < height }); index >= 0 {
+			upper := &next.gaps[index]
+			lower := Gap{NextHash: min(upper.NextHash, height), NextBlock: upper.NextBlock, End: height}
+			upper.NextHash, upper.NextBlock = max(upper.NextHash, height), height
+			next.gaps = slices.Insert(next.gaps, index, lower)
+		}
+	})
+}
+
+// lateRunError means that a verified run starts at another height than the expected one.
+type lateRunError struct{ height, expectedHeight uint64 }
+
+func (e *lateRunError) Error() string {
+	return fmt.Sprintf("%v: the run starts at height %d, expected %d", ErrUnavailable, e.height, e.expectedHeight)
+}
+
+func (*lateRunError) Unwrap() error { return ErrUnavailable }
+
+// FindIntactHeight is FindStoredHeight, and also skips the blocks that are known to be damaged.
+func (c *Chain) FindIntactHeight(minHeight uint64) uint64 {
+	height, damaged := c.FindStoredHeight(minHeight), c.damage.state.Load().damaged
+	for damaged.Contains(uint64(kindBlock) + height) {
+		height = c.FindStoredHeight(damaged.FindNextRange(uint64(kindBlock)+height).End - uint64(kindBlock))
+	}
+	return height
 }
 
 // storeRuns returns the range of heights that it has made durable.
@@ -143,7 +195,7 @@ func (c *Chain) storeBlocks(gap Gap, run *Run, maySkipExpired bool) (firstHeight
 	firstHeight = blocks[0].Header.Height
 	maySkip := maySkipExpired && c.isExpired(&blocks[0].Header, &c.GetCommitted().Header)
 	if firstHeight < gap.NextBlock || (firstHeight > gap.NextBlock && !maySkip) {
-		return 0, 0, fmt.Errorf("%w: the run starts at height %d, expected %d", ErrUnavailable, firstHeight, gap.NextBlock)
+		return 0, 0, &lateRunError{height: firstHeight, expectedHeight: gap.NextBlock}
 	}
 	if firstHeight >= gap.End { // The loop checks no block, but this one justifies giving up the whole gap.
 		if err := c.CheckHeaderHash(&blocks[0].Header); err != nil {

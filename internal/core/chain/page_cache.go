@@ -33,3 +33,13 @@ func (c *Chain) evictScrubbedBlocks(height uint64) {
 		log.EvictPages(store.Range{Begin: end - min(end, c.config.Limits.SegmentBytes), End: end})
 	}
 }
+
+// evictDerivedFiles frees the page cache of the manifests, the tables and the small logs, so that the scrubber reads the disk.
+func (c *Chain) evictDerivedFiles() {
+	names, _ := store.ListDirectory(c.config.FS, c.files.directory) // A read reports what is missing.
+	for _, name := range names {
+		if name != checkpointsName && name != "blocks" && name != "backfill" {
+			store.EvictFiles(c.config.FS, c.files.getPath(name))
+		}
+	}
+}

@@ -3,6 +3,7 @@ package chain
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/storage/store"
@@ -31,6 +32,10 @@ func (c *Chain) startRecompute(now time.Time) {
 	}
 	ids := limitRecords(unexamined[0])
 	c.damage.updateState(func(next *damageState) { next.unexamined = next.unexamined.RemoveRange(ids.Begin, ids.End) })
+	isDamagedBase := func(base checkpoint) bool { return c.damage.isDamaged(kindCheckpoint + RecordID(base.id)) }
+	if slices.ContainsFunc(c.manifest.Load().replayBases, isDamagedBase) { // A replay can start from the previous base.
+		c.updateManifest(true, func(next *manifest) { next.replayBases = slices.DeleteFunc(next.replayBases, isDamagedBase) })
+	}
 	if end := RecordID(ids.End); end > kindBlock {
 		c.extendBackfill(end.getIndex(), true)
 	}

@@ -40,12 +40,18 @@ func (c *Chain) startScrub(now time.Time) {
 	if !s.isIdle(now) {
 		return
 	}
-	if len(s.remaining) == 0 {
+	isNewPass := len(s.remaining) == 0
+	if isNewPass {
 		committed := c.GetCommitted()
 		s.remaining = c.listStoredRecords()
 		s.firstBlock = kindBlock + RecordID(binary.BigEndian.Uint64(committed.Hash[:])%(committed.Header.Height+1))
 	}
-	c.runTask(&s.task, "scrub the data directory", func() error { return c.scrubStep(s) }, func(error) {
+	c.runTask(&s.task, "scrub the data directory", func() error {
+		if isNewPass {
+			c.evictDerivedFiles()
+		}
+		return c.scrubStep(s)
+	}, func(error) {
 		if s.nextAt = now.Add(scrubStepInterval); len(s.remaining) == 0 {
 			s.nextAt = now.Add(c.config.Limits.ScrubPause)
 		}
@@ -60,6 +66,9 @@ func (c *Chain) listStoredRecords() (ids store.RangeSet) {
 	for index := 0; index < manifestCount && c.lock != nil; index++ {
 		addRecords(kindManifest+RecordID(index), 1)
 		addRecords(kindCheckpoint+RecordID(c.saved[index].Load().restart.id), 1)
+	}
+	for index := 0; index < len(stored.replayBases) && c.lock != nil; index++ {
+		addRecords(kindCheckpoint+RecordID(stored.replayBases[index].id), 1)
 	}
 	header := &current.version.Header
 	addRecords(kindHistoryNode, computeNodeRow(0, header.Height+1))
@@ -140,11 +149,16 @@ func (c *Chain) verifyManifest(id RecordID) error {
 	return c.checkRead(id, err)
 }
 
-// findSavedCheckpoint returns the checkpoint id if a saved manifest restarts from it, and otherwise nil.
+// findSavedCheckpoint returns the checkpoint id if a saved manifest restarts from it or it is a replay base, and otherwise nil.
 func (c *Chain) findSavedCheckpoint(id RecordID) *checkpoint {
 	for index := range c.saved {
 		if saved := &c.saved[index].Load().restart.checkpoint; saved.id != 0 && saved.id == id.getIndex() {
 			return saved
+		}
+	}
+	for _, base := range c.manifest.Load().replayBases {
+		if base.id == id.getIndex() {
+			return &base
 		}
 	}
 	return nil
@@ -180,6 +194,9 @@ func (c *Chain) Scrub(ctx context.Context) (firstIDs []RecordID, err error) {
 		if err := errors.Join(ctx.Err(), c.scrubStep(s)); err != nil {
 			return nil, err
 		}
+	}
+	if err := c.ApplyOwnerDeletions(); err != nil {
+		return nil, err
 	}
 	for _, damaged := range c.damage.state.Load().damaged {
 		firstIDs = append(firstIDs, RecordID(damaged.Begin))

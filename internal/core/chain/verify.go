@@ -50,6 +50,9 @@ func (c *Chain) verifyNode(id RecordID) error {
 		return ignoreUnavailable(err)
 	}
 	recomputed, err := c.recomputeNode(id)
+	if errors.Is(err, store.ErrDamaged) && c.ApplyOwnerDeletions() == nil {
+		recomputed, err = c.recomputeNode(id)
+	}
 	if err != nil || recomputed == stored {
 		return ignoreUnavailable(err)
 	}

@@ -94,6 +94,7 @@ type Checker struct {
 
 	evidence                  *Evidence // Non-nil once the node has halted.
 	isEvidenceSaved, isSaving bool
+	firstOpenEpoch            uint64           // Evidence of an earlier epoch is ignored. See handleClosedBranch.
 	abandonedPeers            map[peer.ID]bool // Have shown a resolved fork, which is logged once.
 }
 
@@ -169,7 +170,11 @@ func (c *Checker) Handle(now time.Time, from peer.ID, payload []byte) error {
 	}
 	var err error
 	switch {
+	case shard == c.shard && received.closedBranch != nil:
+		err = c.handleClosedBranch(received.closedBranch)
 	case c.evidence != nil:
+	case shard == c.shard && received.haltedHeight != nil:
+		c.serveClosedBranch(from, received.epoch, *received.haltedHeight)
 	case received.revokedOrderHash != nil:
 		c.handleRevocation(from, shard, *received.revokedOrderHash)
 	case received.evidence != nil:
@@ -275,6 +280,7 @@ func (c *Checker) Tick(now time.Time) time.Time {
 		c.exchangeAt = now.Add(retry.MaxTimeout)
 		if c.evidence != nil {
 			c.publishEvidence()
+			c.requestClosedBranch()
 		} else if peers := c.listLocalPeers(); len(peers) > 0 {
 			request := c.buildRequest()
 			request.order = c.drawOrder()

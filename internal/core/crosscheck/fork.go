@@ -122,8 +122,10 @@ func (c *Checker) isResolved(evidence *Evidence) bool {
 
 // haltNode takes verified evidence from source, and halts unless the fork is resolved.
 func (c *Checker) haltNode(source peer.ID, evidence *Evidence) {
+	epoch := evidence.First.Certified.Header.Epoch
 	switch {
-	case c.evidence != nil:
+	case c.evidence != nil, epoch < c.firstOpenEpoch:
+	case c.config.Chain.Tip() == nil && epoch < c.config.Directory.GetCommittee(c.shard).Document.Epoch:
 	case c.isResolved(evidence):
 		if !c.abandonedPeers[source] {
 			c.abandonedPeers[source] = true

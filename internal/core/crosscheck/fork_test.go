@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/chaintest"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/ceremony"
 )
@@ -48,7 +50,8 @@ func TestHaltedNodeSendsItsEvidenceWithTheOrder(t *testing.T) {
 	halted.Now = halted.Reference.CertifyTip().Header.Time.Time()
 	require.NoError(t, halted.receiveMessage(gatewayID, &message{evidence: halted.buildEvidenceAt(2)}))
 	require.NoError(t, halted.receiveMessage(gatewayID, &message{order: halted.buildOrderAt(3)}))
-	halted.checker.Tick(halted.Now)
+	halted.checker.tickedAt = halted.Now
+	halted.checker.publishEvidence()
 	report := halted.sentMessages[gatewayID]
 	require.NotNil(t, report.evidence)
 	report.order.Approvals = nil // As after a change of the union's keys.
@@ -62,4 +65,27 @@ func TestSnapshotOfAnotherBranchRevealsTheFork(t *testing.T) {
 	f.checker.handleCommit(f.Now, nil, f.Tip())
 	require.NoError(t, holder.receiveMessage(gatewayID, f.sentMessages[gatewayID]))
 	assert.True(t, holder.checker.IsHalted())
+}
+
+func TestHaltedNodeResumesOnlyIfItsEpochHasClosedOnItsOwnBranch(t *testing.T) {
+	for _, isOwnBranch := range []bool{false, true} {
+		halted, ahead := newFixture(t, 1), newFixture(t, 1)
+		if !isOwnBranch {
+			ahead.Node = chaintest.NewNode(t, ahead.branch, chain.Config{})
+			ahead.openChecker(t)
+		}
+		ahead.Reference.CloseEpoch()
+		ahead.AdvanceToTip()
+		report := &message{evidence: halted.buildEvidenceAt(2)}
+		require.NoError(t, halted.receiveMessage(gatewayID, report))
+		halted.checker.Tick(halted.Now)
+		halted.RunJobs()
+		require.True(t, halted.checker.IsHalted())
+		require.NoError(t, ahead.receiveMessage(gatewayID, halted.sentMessages[gatewayID]))
+		require.NoError(t, halted.receiveMessage(gatewayID, ahead.sentMessages[gatewayID]))
+		require.NoError(t, halted.receiveMessage(gatewayID, report))
+		assert.Equal(t, !isOwnBranch, halted.checker.IsHalted())
+		halted.openChecker(t)
+		assert.Equal(t, !isOwnBranch, halted.checker.IsHalted(), "after a restart")
+	}
 }

@@ -44,6 +44,9 @@ type message struct {
 	// recordedOrderHash confirms that the order of the request is durable, and revokedOrderHash that it abandons none of the
 	// sender's blocks.
 	recordedOrderHash, revokedOrderHash *protocol.Hash
+	// haltedHeight asks for closedBranch, which proves the header at that height under the closing header of epoch.
+	haltedHeight *uint64
+	closedBranch *closedBranch
 	// knownOrders asks a member for any other order. The response has isOrderResponse, and no order if there is none.
 	knownOrders     *orderHashes
 	isOrderResponse bool
@@ -67,6 +70,8 @@ func (m *message) Code(c *codec.Codec) {
 	c.Bool(&m.isRevocationRequest)
 	codec.Optional(c, &m.recordedOrderHash, (*protocol.Hash).Code)
 	codec.Optional(c, &m.revokedOrderHash, (*protocol.Hash).Code)
+	codec.Optional(c, &m.haltedHeight, func(height *uint64, c *codec.Codec) { c.Varint(height) })
+	codec.Optional(c, &m.closedBranch, (*closedBranch).code)
 	codec.Optional(c, &m.knownOrders, (*orderHashes).code)
 	c.Bool(&m.isOrderResponse)
 	c.Bool(&m.hasAllOrders)

@@ -23,8 +23,8 @@ var (
 
 // Position orders the views of all epochs.
 type Position struct {
-	Epoch uint64 `json:"epoch"`
-	View  uint64 `json:"view"`
+	Epoch uint64
+	View  uint64
 }
 
 // GetVotePosition returns the position of vote.

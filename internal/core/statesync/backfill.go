@@ -14,6 +14,8 @@ const (
 	// quarters of the core and the disk to consensus.
 	backfillPauseFactor = 3
 	roundsBeforeWarning = 5
+	// After roundsBeforeSkip without a delivery, the next block may be lost everywhere, and a source may respond with later ones.
+	roundsBeforeSkip = 2
 	// budgetCheckInterval is the pause of a backfill for which the disk budget has no room.
 	budgetCheckInterval = 250 * time.Millisecond
 )
@@ -68,9 +70,12 @@ func (s *Syncer) tickBackfill(now time.Time) time.Time {
 			s.beginBackfillRound(gaps, wasStarted)
 		}
 		b.offers = slices.DeleteFunc(b.offers, func(id peer.ID) bool { return id == source })
-		if b.gap.NextHash < b.gap.End {
+		switch {
+		case b.gap.NextHash < b.gap.End:
 			s.sendRequest(now, &b.requester, source, KindGetHashes, &RangeRequest{b.gap.NextHash, b.gap.End})
-		} else {
+		case b.failedRoundCount >= roundsBeforeSkip:
+			s.sendRequest(now, &b.requester, source, KindGetBackfill, &RangeRequest{b.gap.NextBlock, b.gap.End})
+		default:
 			s.sendRequest(now, &b.requester, source, KindGetBackfill, &RangeRequest{FirstHeight: b.gap.NextBlock})
 		}
 	}
@@ -127,7 +132,11 @@ func (s *Syncer) handleBackfill(received *response) (err error) {
 		var runs RunList
 		if err = codec.Decode(body, &runs); err == nil {
 			isShort = len(body) < targetRunBytes/2 && len(runs) < maxMessageRuns && len(runs[len(runs)-1].Blocks) < chain.MaxRunBlocks/2
-			s.chain.BackfillBlocks(b.gap, runs, finishStoring)
+			storeRuns := s.chain.BackfillBlocks
+			if b.failedRoundCount >= roundsBeforeSkip {
+				storeRuns = s.chain.BackfillPastHole
+			}
+			storeRuns(b.gap, runs, finishStoring)
 		}
 	}
 	if err != nil {

@@ -122,7 +122,7 @@ func (p *process) checkDurability() {
 		if vote.View == 0 || vote.Epoch < status.Epoch || h.disk.wasDamaged {
 			continue
 		}
-		s.checkFact(TagFinality, vote.Epoch == status.Epoch && (vote.View <= status.View || h.isRestartVote(&vote)),
+		s.checkFact(TagFinality, vote.Epoch == status.Epoch && (vote.View <= uint64(status.View) || h.isRestartVote(&vote)),
 			"%s voted in view %d of epoch %d, but restarts in view %d of epoch %d", h, vote.View, vote.Epoch, status.View, status.Epoch)
 		if vote.Kind == protocol.VoteNotarize && (tip == nil || tip.Header.Epoch < vote.Epoch || tipView <= vote.ParentView) {
 			isRestartTip := h.isRestartVote(&vote) && stored.GetCommitted().Hash == vote.HeaderHash

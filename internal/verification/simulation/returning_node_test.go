@@ -77,7 +77,7 @@ func TestNodeThatReturnsJustAfterTheCeremonysQuorumHaltsAlone(t *testing.T) {
 func (s *shard) reconnectBeforeFirstBlock(t *testing.T, order *ceremony.Order, reconnectNode func()) {
 	t.Helper()
 	first, restartView := s.validators[0], consensus.GetRestartView(order.IssuedAt)
-	for step := 0; first.process.replica.GetStatus(first.getTime()).View <= restartView; step++ {
+	for step := 0; uint64(first.process.replica.GetStatus(first.getTime()).View) <= restartView; step++ {
 		require.Less(t, step, 5000)
 		s.RunFor(time.Millisecond)
 	}

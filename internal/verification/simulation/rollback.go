@@ -165,7 +165,7 @@ func (h *host) proposeRestart() *ceremony.Order {
 	s, status := h.shard, h.waitForReplica().GetStatus(h.getTime())
 	return &ceremony.Order{Content: ceremony.Content{
 		Network: s.networkID, Shard: s.id, Epoch: status.Epoch, IssuedAt: protocol.NewTimestamp(h.getTime()),
-		BlockView: status.NotarizedView, BlockHash: status.RestartBlock, LostNodes: status.AbsentNodes,
+		BlockView: uint64(status.NotarizedView), BlockHash: status.RestartBlock, LostNodes: status.AbsentNodes,
 	}}
 }
 

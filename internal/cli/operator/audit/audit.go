@@ -21,6 +21,11 @@ import (
 // ErrViolation reports verified blocks that contradict each other or the supply.
 var ErrViolation = errors.New("audit failed")
 
+// errOvertaken starts the audit again, up to maxAttempts times.
+var errOvertaken = errors.New("the running node has deleted blocks before the audit could execute them; audit a copy of its directory")
+
+const maxAttempts = 3
+
 // Report is the result of an audit that passed. Held + InFlight - CreditedLater + NetExported equals Supply.
 type Report struct {
 	Network     protocol.NetworkID `json:"network"`
@@ -62,10 +67,24 @@ type ShardReport struct {
 	Redeemed         uint64 `json:"redeemed,string"`
 }
 
+// ShardCheck verifies other files of a node against its chain, whose headers belong to the tip.
+type ShardCheck func(ctx context.Context, config chain.Config, audited *chain.Chain) (unchecked []string, _ error)
+
 // VerifyChains audits one chain.Config per shard, all of one network. It only reads. Concurrent calls
 // of reportProgress tell how many of all blocks have been verified since the previous call.
 func VerifyChains(
-	ctx context.Context, configs []chain.Config, reportProgress func(blockCount, totalBlockCount uint64),
+	ctx context.Context, configs []chain.Config, reportProgress func(blockCount, totalBlockCount uint64), checks ...ShardCheck,
+) (report *Report, err error) {
+	for range maxAttempts {
+		if report, err = verifyChainsOnce(ctx, configs, reportProgress, checks); !errors.Is(err, errOvertaken) {
+			break
+		}
+	}
+	return report, err
+}
+
+func verifyChainsOnce(
+	ctx context.Context, configs []chain.Config, reportProgress func(blockCount, totalBlockCount uint64), checks []ShardCheck,
 ) (report *Report, err error) {
 	configs = slices.SortedFunc(slices.Values(configs), func(a, b chain.Config) int { return cmp.Compare(a.Shard, b.Shard) })
 	if err := checkConfigs(configs); err != nil {
@@ -97,7 +116,7 @@ func VerifyChains(
 	group, ctx := errgroup.WithContext(ctx)
 	for _, auditor := range auditors {
 		group.Go(func() error {
-			if err := auditor.auditShard(ctx, func(blockCount uint64) { reportProgress(blockCount, totalBlockCount) }); err != nil {
+			if err := auditor.auditShard(ctx, checks, func(blockCount uint64) { reportProgress(blockCount, totalBlockCount) }); err != nil {
 				return fmt.Errorf("shard %d in %s: %w", auditor.config.Shard, auditor.config.Directory, err)
 			}
 			return nil

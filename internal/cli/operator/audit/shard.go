@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +33,8 @@ type shardAuditor struct {
 	outboxes, inboxes []*channelEnd
 	sources           []*sourceBranch
 
-	state *ledger.State
+	state          *ledger.State
+	otherUnchecked []string // From each ShardCheck.
 }
 
 func openShard(config chain.Config) (*shardAuditor, error) {
@@ -52,8 +54,10 @@ func openShard(config chain.Config) (*shardAuditor, error) {
 	}, nil
 }
 
-func (a *shardAuditor) auditShard(ctx context.Context, reportProgress func(blockCount uint64)) error {
-	if err := a.checkDamage(ctx); err != nil {
+func (a *shardAuditor) auditShard(ctx context.Context, checks []ShardCheck, reportProgress func(blockCount uint64)) error {
+	var loadErr error
+	a.state, loadErr = a.chain.LoadOldestState() // A running node replaces its checkpoint during the other checks.
+	if err := cmp.Or(a.checkDamage(ctx), loadErr); err != nil {
 		return err
 	}
 	documents, err := a.verifyEpochs()
@@ -65,8 +69,12 @@ func (a *shardAuditor) auditShard(ctx context.Context, reportProgress func(block
 	} else if err != nil {
 		return err
 	}
-	if a.state, err = a.chain.LoadOldestState(); err != nil {
-		return err
+	for _, check := range checks {
+		unchecked, err := check(ctx, a.config, a.chain)
+		if err != nil {
+			return err
+		}
+		a.otherUnchecked = append(a.otherUnchecked, unchecked...)
 	}
 	start := a.state.Committed()
 	a.report.ExecutedFrom = start.Header.Height
@@ -127,6 +135,9 @@ func (a *shardAuditor) listUnchecked() (unchecked []string) {
 	if a.report.ExecutedFrom > 0 {
 		describe("the execution of blocks 1 to %d; a certificate proves the state after them", a.report.ExecutedFrom)
 	}
+	for _, other := range a.otherUnchecked {
+		describe("%s", other)
+	}
 	return unchecked
 }
 
@@ -165,8 +176,13 @@ func (a *shardAuditor) verifyBlocks(
 		if err := ctx.Err(); err != nil {
 			return err
 		}
+		if height > a.state.Committed().Header.Height+1 {
+			return errOvertaken
+		}
 		blocks, err := a.readBlocks(height, documents)
-		if err != nil {
+		if err != nil && a.config.Archive == nil && a.chain.ApplyOwnerDeletions() == nil && height < a.chain.GetFirstHeight() {
+			continue
+		} else if err != nil {
 			return fmt.Errorf("blocks from height %d: %w", height, err)
 		}
 		for _, block := range blocks {
@@ -188,6 +204,9 @@ func (a *shardAuditor) verifyBlocks(
 		height += uint64(len(blocks))
 		a.report.BlockCount += uint64(len(blocks))
 		reportProgress(uint64(len(blocks)))
+	}
+	if a.state.Committed().Header.Height < a.tip.Header.Height {
+		return errOvertaken
 	}
 	return verifySignatures(transactions)
 }

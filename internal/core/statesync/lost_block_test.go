@@ -1,19 +1,16 @@
-//go:build external
-
 package statesync
 
 import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/storage/store"
-	"github.com/nalora/nalora/internal/testnet/knownissue"
 )
 
-func TestKnownIssueBackfillPastLostBlock(t *testing.T) {
+func TestBackfillContinuesPastABlockThatIsLostEverywhere(t *testing.T) {
 	const lostHeight = 2
 	c, gateway := newRepairCluster(t)
 	gateway.isDown = true
@@ -24,8 +21,10 @@ func TestKnownIssueBackfillPastLostBlock(t *testing.T) {
 	joiner := c.addNode(Config{MaxCatchUpBytes: 1})
 	c.waitForTip(joiner, 10*time.Second)
 	c.runFor(time.Minute)
-	_, err := c.sources[0].ReadBlock(lostHeight + 2)
+	require.Equal(t, []chain.Gap{{NextHash: lostHeight + 1, NextBlock: lostHeight, End: lostHeight + 1}}, joiner.ListGaps())
+	_, err := joiner.ReadBlock(lostHeight + 1)
 	require.NoError(t, err)
-	_, err = joiner.ReadBlock(lostHeight + 2)
-	assert.NoError(knownissue.ExpectFailure(t), err)
+	gateway.isDown = false
+	c.runFor(time.Minute)
+	joiner.RequireHistory()
 }
