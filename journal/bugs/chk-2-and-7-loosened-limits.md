@@ -10,7 +10,7 @@
 | --- | --- | --- |
 | `TestKnownIssueSlowMemberBesideFaultyOnes` | A gap of 3 s | 4.9 and 9.5 s under `partial_blocks`, at round trips of 200 and 400 ms |
 | `TestKnownIssueBusyMembersDelayTransfers` | A transfer's wait of 3 s | Exceeded in two of four cases |
-| `TestKnownIssueBurstDelaysOtherSenders` | 4,096 transactions | Exceeded |
+| `TestKnownIssueBurstDelaysOtherSenders` | 4,096 transactions | Exceeded, and [fixed later](liv-11-flood-of-new-accounts.md) |
 
 **Left open.** The limit on outstanding transactions, the four looser timing tests and the page's clock tests are unchanged.
 

@@ -3,6 +3,8 @@ package chain
 import (
 	"fmt"
 	"math"
+
+	"github.com/nalora/nalora/protocol"
 )
 
 // The state's memory has two bounded parts. Resident pages can be evicted at any time. Pinned records wait for a checkpoint that is
@@ -36,6 +38,12 @@ func (c *Chain) getResidentLimit() int {
 // HasMemoryForSecondState reports whether Config.GetMemoryLimit has room for every account twice. It is safe off the loop.
 func (c *Chain) HasMemoryForSecondState() bool {
 	return c.GetCommitted().CountAccounts() <= uint64(c.applyMemoryLimit(math.MaxInt32, 2*bytesPerResidentAccount))
+}
+
+// MayBeAbsent reports whether crediting address can make a node with any memory limit read from its checkpoint. A new account
+// does so too, because it is linked to its neighbor in the address order.
+func (c *Chain) MayBeAbsent(address *protocol.Address) bool {
+	return c.GetCommitted().CountAccounts() > minRecordLimit && c.state.IsNonResident(address)
 }
 
 func (c *Chain) getServedLimit() int {

@@ -90,6 +90,9 @@ func (t *accountTable) loadParties(transactions []*protocol.Transaction, checker
 	t.loadAccounts(addresses)
 }
 
+// IsNonResident reports whether address is of this shard, and its account does not exist or is not in memory.
+func (s *State) IsNonResident(address *protocol.Address) bool { return s.accounts.isUnknown(address) }
+
 // isUnknown reports whether address is of this shard and has no resident account.
 func (t *accountTable) isUnknown(address *protocol.Address) bool {
 	return address.Shard == t.shard && t.index.findRecord(&t.recordStore, &address.KeyHash) == listHeadIndex

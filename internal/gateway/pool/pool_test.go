@@ -168,6 +168,14 @@ func (f *fixture) commitBlock(capacity int) *subscription.Block {
 	return block
 }
 
+func (f *fixture) requireEmpty() {
+	require.Equal(f.t, Stats{Window: f.GetStats().Window}, f.GetStats())
+	require.Zero(f.t, f.window.cost)
+}
+
+// holdWindowAtMaximum models a shard that has been consuming batches quickly.
+func (f *fixture) holdWindowAtMaximum() { f.window.recentCost = 1e15 }
+
 func listRecipients(messages []peertest.Message) (recipients []peer.ID) {
 	for _, message := range messages {
 		recipients = append(recipients, message.To)
@@ -273,7 +281,7 @@ func TestForwardingPoolMovesToTheNextUpstream(t *testing.T) {
 	f.FinishCommit(f.now, []protocol.Hash{{1}})
 	f.publisher.Publish()
 	require.Equal(t, []subscription.Outcome{{Block: block}}, target.TakeOutcomes())
-	require.Equal(t, Stats{Window: windowTransactions}, f.GetStats())
+	f.requireEmpty()
 }
 
 func TestForgedTransactionIsNeverSentAndLearnsNoReceipt(t *testing.T) {
@@ -308,13 +316,13 @@ func countTransactionsAheadOfWallet(t *testing.T) int {
 }
 
 func TestBurstOfOneSenderDoesNotStarveOthers(t *testing.T) {
-	require.LessOrEqual(t, countTransactionsAheadOfWallet(t), windowTransactions+2*mempool.MaxBatchTransactions,
-		"the wallet waits for the window, not for the burst")
+	require.LessOrEqual(t, countTransactionsAheadOfWallet(t), 4096, "the wallet waits for the window, not for the burst")
 }
 
 func TestOrdersFillThePoolAndTheWindowByTheirCost(t *testing.T) {
 	const admittedCount = capacity / 2 / mempool.VerifyingTransactionCost
 	f := newFixture(t)
+	f.holdWindowAtMaximum()
 	orders := make([]*protocol.Transaction, 2*admittedCount)
 	for index := range orders {
 		content := newContent(0, uint64(1+index))
@@ -326,7 +334,7 @@ func TestOrdersFillThePoolAndTheWindowByTheirCost(t *testing.T) {
 		f.queueVerified(f.takeVerifierJob(), nil)
 	}
 	f.advanceTime(0)
-	require.Equal(t, windowTransactions/mempool.VerifyingTransactionCost, f.GetStats().Outstanding)
+	require.Equal(t, maxWindowCost/mempool.VerifyingTransactionCost, f.GetStats().Outstanding)
 	require.Equal(t, f.GetStats().Outstanding, f.GetStats().Window, "the window is full")
 	for _, batch := range f.received {
 		require.Equal(t, mempool.MaxBatchCost, mempool.GetBatchCost(batch.ComputeID()))
@@ -336,7 +344,8 @@ func TestOrdersFillThePoolAndTheWindowByTheirCost(t *testing.T) {
 func TestManySendersDoNotStarveABusyOne(t *testing.T) {
 	const blockTransactions, firmCount = mempool.MaxBatchTransactions, 4096
 	f := newFixture(t)
-	f.submitVerified(0, 1, windowTransactions)
+	f.holdWindowAtMaximum()
+	f.submitVerified(0, 1, maxWindowCost)
 	f.advanceTime(0)
 	firm, walletCount, executedCount := f.submitVerified(1, 1, firmCount), 0, 0
 	for resolvedCount := 0; resolvedCount < firmCount; resolvedCount += len(firm.TakeOutcomes()) {
@@ -346,7 +355,7 @@ func TestManySendersDoNotStarveABusyOne(t *testing.T) {
 		}
 		executedCount += len(f.commitBlock(blockTransactions).Receipts)
 		f.advanceTime(100 * time.Millisecond)
-		require.LessOrEqual(t, executedCount, windowTransactions+firmCount*4/3+blockTransactions)
+		require.LessOrEqual(t, executedCount, maxWindowCost+firmCount*4/3+blockTransactions)
 	}
 }
 
@@ -361,7 +370,7 @@ func TestThreefoldOverloadKeepsTheShardBusyInBoundedMemory(t *testing.T) {
 		f.advanceTime(blockInterval)
 		require.GreaterOrEqual(t, len(f.commitBlock(blockTransactions).Receipts), blockTransactions)
 		require.LessOrEqual(t, len(slices.Collect(f.entries.listEntries)), capacity)
-		require.LessOrEqual(t, f.GetStats().Outstanding, windowTransactions, "the backlog stays in the gateway")
+		require.LessOrEqual(t, f.GetStats().Outstanding, 16384, "the backlog stays in the gateway")
 	}
 	require.Empty(t, f.submitVerified(senderCount, 1, 1).TakeOutcomes(), "a new sender is admitted")
 }
@@ -373,6 +382,7 @@ func TestUnconsumedBatchesFillThePoolWithinTheValidatorsLimits(t *testing.T) {
 		if sender < 2*mempool.MaxGatewayBatches {
 			f.now = f.now.Add(batchInterval)
 			f.FinishCommit(f.now, nil)
+			f.holdWindowAtMaximum()
 			f.Tick(f.now)
 			f.mailbox.TakeAll()
 		}
@@ -431,7 +441,7 @@ func TestEverySubmissionGetsExactlyOneCorrectOutcome(t *testing.T) {
 				require.Error(t, f.checkTransaction(transaction), "refused with %v", outcome.Err)
 			}
 		}
-		require.Equal(t, Stats{Window: windowTransactions}, f.GetStats())
+		f.requireEmpty()
 		require.Empty(t, slices.Collect(f.entries.listEntries))
 		require.Zero(t, f.senders.buckets)
 	})
