@@ -30,14 +30,6 @@ func WithProtoFieldLimit(maxFields int) connect.Option {
 	return connect.WithCodec(limitedCodec{name: "proto", maxFields: maxFields})
 }
 
-// WithJSONFieldLimit is WithProtoFieldLimit for the JSON codecs of a handler.
-func WithJSONFieldLimit(maxFields int) connect.HandlerOption {
-	return connect.WithHandlerOptions(
-		connect.WithCodec(limitedCodec{name: "json", maxFields: maxFields}),
-		connect.WithCodec(limitedCodec{name: "json; charset=utf-8", maxFields: maxFields}),
-	)
-}
-
 func (c limitedCodec) Name() string { return c.name }
 
 func (c limitedCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }

@@ -5,6 +5,7 @@ package httpserver
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -44,6 +45,33 @@ func attachConnection(ctx context.Context, connection net.Conn) context.Context 
 func trackIdleState(connection net.Conn, state http.ConnState) {
 	if secured, isTLS := connection.(*tls.Conn); isTLS && state == http.StateIdle {
 		secured.NetConn().(*Connection).isBetweenRequests.Store(true)
+	}
+}
+
+// OutlastHalfClose returns a copy of request whose context ends with cause only timeout after the client's input has ended. net/http
+// cancels a request at once then, although a cleartext HTTP/1 client may still read. A cancellation with another cause and the closing of
+// the connection are not delayed. The handler must call stop before it returns.
+func OutlastHalfClose(request *http.Request, timeout time.Duration, cause error) (_ *http.Request, stop func()) {
+	if request.TLS != nil || request.ProtoMajor != 1 {
+		return request, func() {}
+	}
+	parent := request.Context()
+	ctx, cancel := context.WithCancelCause(context.WithoutCancel(parent))
+	stopWatching := context.AfterFunc(parent, func() {
+		if parentCause := context.Cause(parent); !errors.Is(parentCause, context.Canceled) {
+			cancel(parentCause)
+		}
+		select {
+		case <-time.After(timeout):
+			cancel(cause)
+		case <-GetConnection(parent).ctx.Done():
+			cancel(nil)
+		case <-ctx.Done():
+		}
+	})
+	return request.WithContext(ctx), func() {
+		stopWatching()
+		cancel(nil)
 	}
 }
 

@@ -10,4 +10,4 @@
 
 **Test.** The tester's script with `listen … ssl http2`, which was its control. No test in the repository runs nginx.
 
-**Left open.** Behind a proxy without HTTP/2, a payout's error does not name the cause. `TestKnownIssueHalfClosedRequestGetsNoResult` and `TestKnownIssueBadRequestsLackRefusals` show the row's other faults.
+**Left open.** Behind a proxy without HTTP/2, a payout's error does not name the cause.

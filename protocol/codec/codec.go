@@ -14,6 +14,9 @@ import (
 // ErrMalformed is wrapped by every decoding error.
 var ErrMalformed = errors.New("malformed encoding")
 
+// ErrLengthLimit accompanies ErrMalformed if a list or byte string is too long.
+var ErrLengthLimit = errors.New("exceeds the limit")
+
 // ErrUnsupportedVersion is also wrapped if a tag names a format version that this build cannot read.
 var ErrUnsupportedVersion = errors.New("unsupported version")
 
@@ -233,7 +236,7 @@ func (c *Codec) Length(length, limit int) int {
 	coded := uint64(length)
 	c.Varint(&coded)
 	if c.decoding && coded > uint64(limit) {
-		c.Failf("length %d exceeds the limit of %d", coded, limit)
+		c.Failf("length %d %w of %d", coded, ErrLengthLimit, limit)
 	} else if c.decoding && coded > uint64(len(c.buffer)) {
 		c.Failf("length %d exceeds the %d remaining bytes", coded, len(c.buffer))
 	}

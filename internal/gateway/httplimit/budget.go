@@ -58,7 +58,7 @@ const (
 	bodyExpansion      = 5
 	responseExpansion  = 2                       // A message and its encoding.
 	maxReflectionBytes = 4 << 10                 // Of all messages of one reflection stream.
-	maxBodyBytes       = api.MaxRequestBytes + 5 // A streaming request has a five-byte envelope.
+	maxBodyBytes       = api.MaxRequestBytes + api.EnvelopeBytes
 )
 
 func newOverloadRefusal() *api.Refusal {

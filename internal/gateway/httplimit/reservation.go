@@ -119,6 +119,9 @@ func (r *reservation) receiveBody(request *http.Request) (byteCount int64, refus
 	}
 	if err != nil {
 		if refusal := api.FindRefusal(errors.Join(context.Cause(request.Context()), err)); refusal != nil {
+			if r.isHTTP1 && refusal.GetCode() == api.RefusalCode_REFUSAL_CODE_TOO_LARGE {
+				r.discardBody(request)
+			}
 			return 0, refusal
 		}
 		return 0, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_OVERLOADED, "the request body did not arrive in time: %s", err)
@@ -128,6 +131,13 @@ func (r *reservation) receiveBody(request *http.Request) (byteCount int64, refus
 	r.isReceiving = false
 	request.Body = io.NopCloser(bytes.NewReader(body))
 	return int64(len(body)), nil
+}
+
+// discardBody lets a client that reads no response while it writes, such as nginx, finish a body of up to twice the limit. Closing
+// the connection with unread bytes would reset it.
+func (r *reservation) discardBody(request *http.Request) {
+	_ = r.controller.SetReadDeadline(time.Now().Add(refusalTimeout)) // It fails only on a closed connection.
+	_, _ = io.CopyN(io.Discard, request.Body, 2*maxBodyBytes)        // The refusal follows in any case.
 }
 
 // revoke ends the request with an OVERLOADED refusal as its context's cause.

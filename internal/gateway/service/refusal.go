@@ -41,7 +41,8 @@ var refusalCauses = []struct {
 	{errArchiveSkipped, api.RefusalCode_REFUSAL_CODE_ARCHIVE_SKIPPED},
 	{errMalformed, api.RefusalCode_REFUSAL_CODE_MALFORMED},
 	{errTooLarge, api.RefusalCode_REFUSAL_CODE_TOO_LARGE},
-	{api.ErrTooManyFields, api.RefusalCode_REFUSAL_CODE_TOO_LARGE},
+	{api.ErrRequestTooLarge, api.RefusalCode_REFUSAL_CODE_TOO_LARGE},
+	{api.ErrRequestMalformed, api.RefusalCode_REFUSAL_CODE_MALFORMED},
 	{errWrongShard, api.RefusalCode_REFUSAL_CODE_WRONG_SHARD},
 	{errNotCaughtUp, api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP},
 	{errNotFollowing, api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP},
@@ -96,7 +97,7 @@ func (s *Service) convertError(ctx context.Context, err error) error {
 		}
 		return context.Cause(ctx)
 	}
-	if err == nil || (isConnectErr && !errors.Is(err, api.ErrTooManyFields)) {
+	if err == nil || isConnectErr {
 		return err
 	}
 	refusal := s.buildRefusal(err)

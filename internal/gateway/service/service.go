@@ -111,10 +111,8 @@ func (s *Service) Close() { s.coldJobs.close() }
 // RegisterHandlers adds the API to mux.
 func (s *Service) RegisterHandlers(mux *http.ServeMux) {
 	// Proofs are hashes and signatures, which gzip only slows down.
-	path, handler := api.NewGatewayServiceHandler(s, connect.WithReadMaxBytes(api.MaxRequestBytes),
-		connect.WithCompression("gzip", nil, nil),
-		api.WithProtoFieldLimit(maxRequestFields), api.WithJSONFieldLimit(maxRequestFields),
-		connect.WithInterceptors(refusalInterceptor{s}))
+	path, handler := api.NewGatewayServiceHandler(s, connect.WithCompression("gzip", nil, nil),
+		connect.WithInterceptors(refusalInterceptor{s}), api.WithRequestLimits(maxRequestFields))
 	mux.Handle(path, s.requireCaughtUp(disableProxyBuffering(applyContentTypeParameter(handler))))
 	s.registerSingleHandlers(mux)
 	s.registerChainHandlers(mux)

@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -20,6 +21,11 @@ import (
 
 // maxBlockInterval exceeds the interval between the blocks of an idle shard.
 const maxBlockInterval = 2 * time.Second
+
+// halfClosedTimeout is how long a request waits after the end of its client's input. Its client has usually disconnected.
+const halfClosedTimeout = 3 * time.Second
+
+var halfClosedError = api.NewRefusal(api.RefusalCode_REFUSAL_CODE_PENDING, "%s", errPending).BuildError()
 
 func (s *Service) registerSingleHandlers(mux *http.ServeMux) {
 	mux.Handle("POST "+single.TransferPath, newSingleHandler(s, single.TransferPath, s.serveTransfer))
@@ -41,8 +47,10 @@ func newSingleHandler[T any, P interface {
 		decoded := P(new(T))
 		body, err := io.ReadAll(request.Body) // The limiter has bounded and received it.
 		if err == nil {
-			err = decodeField("request body", body, decoded)
+			err = decodeSingleRequest(body, decoded)
 		}
+		request, stop := httpserver.OutlastHalfClose(request, halfClosedTimeout, halfClosedError)
+		defer stop()
 		query, isHTTP1 := request.URL.RawQuery, request.ProtoMajor == 1
 		respond := func(ctx context.Context, writer http.ResponseWriter, detach func()) {
 			if err == nil {
@@ -68,6 +76,16 @@ func newSingleHandler[T any, P interface {
 			respond(ctx, response, response.Detach)
 		})
 	}))
+}
+
+func decodeSingleRequest(body []byte, request codec.Value) error {
+	switch err := codec.Decode(body, request); {
+	case errors.Is(err, codec.ErrLengthLimit):
+		return fmt.Errorf("%w: %w", errTooLarge, err)
+	case err != nil:
+		return newMalformedError("request body", err)
+	}
+	return nil
 }
 
 func setSingleHeaders(header http.Header) {
