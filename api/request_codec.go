@@ -86,7 +86,9 @@ func (decodeErrorInterceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFun
 }
 
 func (decodeErrorInterceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
-	return func(ctx context.Context, stream connect.StreamingHandlerConn) error { return next(ctx, checkedStream{stream}) }
+	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
+		return next(ctx, checkedStream{stream})
+	}
 }
 
 func (decodeErrorInterceptor) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {

@@ -56,8 +56,8 @@ const (
 	creditStreamBytes  = 112 << 10
 	bufferExpansion    = 2 // The chunks of an arriving body, and their concatenation.
 	bodyExpansion      = 5
-	responseExpansion  = 2                       // A message and its encoding.
-	maxReflectionBytes = 4 << 10                 // Of all messages of one reflection stream.
+	responseExpansion  = 2       // A message and its encoding.
+	maxReflectionBytes = 4 << 10 // Of all messages of one reflection stream.
 	maxBodyBytes       = api.MaxRequestBytes + api.EnvelopeBytes
 )
 

@@ -25,7 +25,7 @@ const maxBlockInterval = 2 * time.Second
 // halfClosedTimeout is how long a request waits after the end of its client's input. Its client has usually disconnected.
 const halfClosedTimeout = 3 * time.Second
 
-var halfClosedError = api.NewRefusal(api.RefusalCode_REFUSAL_CODE_PENDING, "%s", errPending).BuildError()
+var errHalfClosed = api.NewRefusal(api.RefusalCode_REFUSAL_CODE_PENDING, "%s", errPending).BuildError()
 
 func (s *Service) registerSingleHandlers(mux *http.ServeMux) {
 	mux.Handle("POST "+single.TransferPath, newSingleHandler(s, single.TransferPath, s.serveTransfer))
@@ -49,7 +49,7 @@ func newSingleHandler[T any, P interface {
 		if err == nil {
 			err = decodeSingleRequest(body, decoded)
 		}
-		request, stop := httpserver.OutlastHalfClose(request, halfClosedTimeout, halfClosedError)
+		request, stop := httpserver.OutlastHalfClose(request, halfClosedTimeout, errHalfClosed)
 		defer stop()
 		query, isHTTP1 := request.URL.RawQuery, request.ProtoMajor == 1
 		respond := func(ctx context.Context, writer http.ResponseWriter, detach func()) {

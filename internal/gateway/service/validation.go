@@ -5,16 +5,7 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
-
-// decodeField decodes a field of a request.
-func decodeField(name string, encoded []byte, value codec.Value) error {
-	if err := codec.Decode(encoded, value); err != nil {
-		return newMalformedError(name, err)
-	}
-	return nil
-}
 
 func newMalformedError(fieldName string, cause error) error {
 	return fmt.Errorf("%w: %s: %w", errMalformed, fieldName, cause)
