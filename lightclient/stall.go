@@ -36,14 +36,3 @@ func (c *Client) VerifyStall(ctx context.Context, source *Gateway, proof *protoc
 	// The witnesses may have moved the checkpoint to a later epoch.
 	return proof.Verify(c.config.Network, &shard.getCheckpoint().Document, c.config.Now())
 }
-
-// IsConfirmedOpen reports whether witnesses have just confirmed that the trusted epoch of shard is open although it is overdue.
-func (c *Client) IsConfirmedOpen(shard protocol.ShardID) bool {
-	state, err := c.openShard(shard)
-	if err != nil || c.config.Witnesses == 0 {
-		return false
-	}
-	state.mutex.Lock()
-	defer state.mutex.Unlock()
-	return c.config.Now().Before(state.openUntil)
-}

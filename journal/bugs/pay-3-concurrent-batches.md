@@ -22,6 +22,7 @@
   ledger rejected can still be retried, so it blocks a row that resembles it until it is withdrawn.
 - **Not chosen:** a closing record, which costs a second fee. A lease in block time, which would end an abandoned batch by itself, but makes each late resumption pay for a new lease.
 - **Cost:** one more block per batch, and about 50 bytes of memory per keyed entry in the window. An unfinished batch blocks other hosts' payouts until it is finished or withdrawn,
-  or they pass `--ignore-batch`. Version 3 refuses to continue a batch that version 4 has started, and batches that version 3 starts are not waited for.
+  or they pass `--ignore-batch`. Version 3 refuses to continue a batch that version 4 has started. A batch that version 3 has started has no closing key, so it keeps the wait for an idle account,
+  which an independent test showed that this fix had dropped (`TestRunWaitsWhileBatchOfVersion3IsPaying`).
 - **Tests:** `TestConcurrentFilesPaySharedRowOnce`, `TestRowInFlightBlocksDifferentFile`, `TestUnfinishedBatchBlocksOtherHostsUntilItEnds`,
   `TestRejectedRowMovesToAnotherFileOnlyAfterItsWithdrawal`. The property test now also races and kills different files, and catches the fix's removal at seed 15.

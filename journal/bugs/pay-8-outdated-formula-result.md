@@ -12,3 +12,5 @@
 - **After a second independent test:** the library returns 0 for what it cannot calculate inside `SUM` or `IFERROR`, which confirmed a template's old 0. A result is now confirmed only
   if its formula and all that it depends on have listed forms (`TestOnlyKnownFormulasConfirmAnOutdatedResult`). That refuses `SUMIF`, `IFERROR` and tables where results can be outdated.
   A saved empty text was never checked (`TestEmptyResultThatDependsOnTheDateNeedsConfirmation`), and neither were the later cells of a shared formula.
+- **After a third:** the library also miscalculates conditions, on empty cells, numbers as truth values and binary fractions, so no condition is confirmed any more. A table's columns now count
+  separately, so that a column of overdue days does not refuse the amounts (`TestVolatileTableColumnLeavesOthersPayable`). Nor does a column after a lookup's result. `OFFSET` and `INDIRECT` can read any cell, so they are refused in a workbook with `TODAY`.

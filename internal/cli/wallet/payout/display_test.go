@@ -232,6 +232,8 @@ func TestEveryStatementOfUnitIsChecked(t *testing.T) {
 		"Recipient;Amount;Invoice currency\n@;1;Swiss francs\n":                                            foreign,
 		"Recipient;Amount;Invoice currency\n@;1;Danish kroner\n":                                           "error: is unknown",
 		"ADP export for ALL staff, by Ron, in cents\nRecipient;Amount\n@;1\nTotal (€);1\nPaid in euros;\n": "1",
+		"Sterling Logistics\nApproved by Yuan Li\nRecipient;Amount\n@;1\n":                                 "1",
+		"Sterling payroll\nRecipient;Amount\n@;1\n":                                                        foreign,
 		"Recipient;Amount;Team\n@;1;PHP\n@;5;Sales\n":                                                      "6",
 	} {
 		requireTextReading(t, text, expected)
@@ -314,14 +316,17 @@ func TestDateInAnotherLanguageIsDuplicate(t *testing.T) {
 func TestFormulaThatDependsOnTheDateNeedsConfirmation(t *testing.T) {
 	const outdated = "error: has no current result"
 	formatFormula := func(formula string) string { return "<c><f>" + formula + "</f><v>320</v></c>" }
-	// Only the last cell of column A is constant, and column B depends on column A.
-	dates := formatSheet(formatRow(formatFormula("DAY(TODAY())"), formatFormula("A1+1")), formatRow("7"))
+	// Only A2 and B2 are constant, and B1 depends on A1.
+	dates := formatSheet(formatRow(formatFormula("DAY(TODAY())"), formatFormula("A1+1")),
+		formatRow("7", "8", formatFormula("NOW()")))
 	names := `<definedNames><definedName name="PayDay">Sheet2!$B$1</definedName><definedName name="Rate">Sheet2!$A$2</definedName>` +
 		`<definedName name="Stamp">DAY(NOW())</definedName></definedNames>`
 	for formula, expected := range map[string]string{
 		"Sheet2!A1*10": outdated, "'Sheet2'!$B$1*10": outdated, "SUM(Sheet2!A:A)": outdated, "MAX(Sheet2!1:1)": outdated,
 		"PayDay*10": outdated, "stamp*10": outdated, `INDIRECT("Sheet2!A"&amp;1)`: outdated,
 		"Sheet2!A2*10": "320", "Rate*10": "320", "LEN(A1)": "320",
+		"IFERROR(VLOOKUP(7,Sheet2!A2:B3,2,0),0)": "320", "IFERROR(VLOOKUP(7,Sheet2!A2:C3,2,0),0)": "320",
+		"IFERROR(VLOOKUP(7,Sheet2!A2:C3,3,0),0)": outdated,
 	} {
 		sheets := []string{formatTable(formatRow("@", formatFormula(formula))), dates}
 		testWorkbook{sheets: sheets, settings: names, hiddenSheet: 2}.requireReading(t, minorUnits, expected)
@@ -333,8 +338,8 @@ func TestFormulaThatDependsOnTheDateNeedsConfirmation(t *testing.T) {
 }
 
 func TestEmptyResultThatDependsOnTheDateNeedsConfirmation(t *testing.T) {
-	for dueSerial, expected := range map[string]string{"1": "error: has no current result", "99999": "5"} {
-		empty := `<c t="str"><f>IF(` + dueSerial + `&lt;=TODAY(),7,"")</f><v></v></c>`
+	for date, expected := range map[string]string{"TODAY()": "error: has no current result", "0": "5"} {
+		empty := `<c t="str"><f>IF(1&lt;=` + date + `,7,"")</f><v></v></c>`
 		testWorkbook{sheets: []string{formatTable(formatRow("@", "5"), formatRow("<c/>", empty))}}.requireReading(t, minorUnits, expected)
 	}
 }
@@ -358,10 +363,27 @@ func TestOnlyKnownFormulasConfirmAnOutdatedResult(t *testing.T) {
 	for formula, expected := range map[string]string{
 		"SUM(1000,Sheet2!C1:C1)": outdated, "SUM(1000,Sheet2!D1:D1)": outdated, `IF(Sheet2!A1="yes",1250,1000)`: outdated,
 		"1000+SUMPRODUCT((Sheet2!A1:A2=Sheet2!A1)*Sheet2!B1:B2)": outdated, "1000+IFERROR(OFFSET(Sheet2!B1,0,0)*20,0)": outdated,
-		"SUM(Sheet2!B1:B2)": "1000", "ROUND(Sheet2!B1*(3+1),2)": "1000", `IF(Sheet2!A1="",0,MAX(Sheet2!B1,1000))`: "1000",
+		"SUM(Sheet2!B1:B2)": "1000", "ROUND(Sheet2!B1*(3+1),2)": "1000", "MAX(Sheet2!B1,1000)": "1000",
+		`1000+IF(Sheet2!C2="",250,0)`: outdated, "1000+IF(Sheet2!B1,250,0)": outdated, "1000+250*(0.1+0.2&lt;=0.3)": outdated,
 		`250+VLOOKUP("No",Sheet2!$A$1:$B$2,2,FALSE)`: "1000", "Sheet2!B1*400%": "1000",
 	} {
 		sheets := []string{formatTable(formatRow("@", "<c><f>"+formula+"</f><v>1000</v></c>")), data}
 		testWorkbook{sheets: sheets, hiddenSheet: 2, settings: `<calcPr fullCalcOnLoad="1"/>`}.requireReading(t, minorUnits, expected)
+	}
+}
+
+func TestVolatileTableColumnLeavesOthersPayable(t *testing.T) {
+	const outdated = "error: has no current result"
+	for formula, expected := range map[string]string{
+		"Invoices[[#This Row],[Hours]]*25": "250", "MAX(Invoices[Hours])*25": "250",
+		"Invoices[[#This Row],[Days overdue]]*25": outdated, "MAX(Invoices[[Hours]:[Days overdue]])": outdated,
+	} {
+		sheet := formatSheet(formatRow("Recipient", "Amount", "Hours", "Days overdue"),
+			formatRow("@", "<c><f>"+formula+"</f><v>250</v></c>", "10", "<c><f>TODAY()-46000</f><v>3</v></c>"))
+		testWorkbook{sheets: []string{sheet}, otherParts: map[string]string{
+			"xl/worksheets/_rels/sheet1.xml.rels": formatLinks(`<Relationship Type="x/table" Target="../table.xml"/>`),
+			"xl/table.xml": `<table displayName="Invoices" ref="A1:D2"><tableColumns><tableColumn name="Recipient"/>` +
+				`<tableColumn name="Amount"/><tableColumn name="Hours"/><tableColumn name="Days overdue"/></tableColumns></table>`,
+		}}.requireReading(t, minorUnits, expected)
 	}
 }

@@ -98,6 +98,17 @@ func (f *duplicateFinder) findOpenBatch(ignoredIDs []string) (newest *openBatch)
 	return newest
 }
 
+// isBatchWithoutIDActive reports whether another host may still be sending, at blockTime, the rows of a recent batch that has no
+// closing key. Only an idle account suggests that such a batch has ended.
+func (f *duplicateFinder) isBatchWithoutIDActive(blockTime protocol.Timestamp, idleTimeout time.Duration) bool {
+	for other, name := range f.listEarlierBatches() {
+		if other.getID() == "" && name == "" && blockTime < other.time.Add(maxBatchDuration) {
+			return blockTime < f.batches.lastPaymentTime.Add(idleTimeout)
+		}
+	}
+	return false
+}
+
 func (b *openBatch) describeRefusal(path string) error {
 	name := "a batch"
 	if b.name != "" {

@@ -115,3 +115,22 @@ func TestWaitsEndWhileBlockTimeStandsStill(t *testing.T) {
 		require.Less(t, time.Since(startedAt), 10*time.Second)
 	})
 }
+
+func TestRunWaitsWhileBatchOfVersion3IsPaying(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger := newMockLedger()
+		sendPayment := func(key string, to protocol.Address, reference string) {
+			payment := client.Payment{Key: key, Recipient: to, Amount: 1, Reference: []byte(reference), MaxFee: new(uint64(fee))}
+			_, _ = ledger.Pay(t.Context(), payment)
+		}
+		sendPayment("commitment", payerAddress, "payout batch 1e6e41b9740569e24d0e3c8d6a223d7ba1de2daba90757cc")
+		go func() {
+			for _, reference := range []string{"power", "water", "rent"} {
+				time.Sleep(2 * time.Second)
+				sendPayment(reference, recipient, reference)
+			}
+		}()
+		require.ErrorIs(t, runWithPayer(t, buildFile("b", "1 rent"), ledger, 3*time.Second), payout.ErrDuplicates)
+		require.NoError(t, runWithPayer(t, buildFile("c", "1 bonus"), ledger, 3*time.Second))
+	})
+}

@@ -120,14 +120,14 @@ func (r *runner) completeSearch(ctx context.Context, isResumed bool) error {
 }
 
 // awaitEarlierBatches extends the search until no earlier batch can pay a row of the file, and at least to minBlockTime.
-// Only receipts let it succeed. The timeouts decide when it fails.
+// Only receipts let it pass a batch with an ID. The timeouts decide when it fails.
 func (r *runner) awaitEarlierBatches(ctx context.Context, minBlockTime protocol.Timestamp) error {
 	for blockTime := r.blockTime; ; {
 		open := r.finder.findOpenBatch(r.IgnoredBatchIDs)
-		if blockTime >= minBlockTime && open == nil {
+		if blockTime >= minBlockTime && open == nil && !r.finder.isBatchWithoutIDActive(blockTime, r.BatchIdleTimeout) {
 			return nil
 		}
-		if blockTime >= minBlockTime && (open.isFinished || blockTime >= open.time.Add(maxBatchDuration) ||
+		if blockTime >= minBlockTime && open != nil && (open.isFinished || blockTime >= open.time.Add(maxBatchDuration) ||
 			blockTime >= r.finder.batches.lastPaymentTime.Add(r.BatchIdleTimeout)) {
 			return open.describeRefusal(r.journal.File.Path)
 		}

@@ -24,7 +24,7 @@ var (
 	// ErrUncalculated marks a formula whose displayed result the file does not hold.
 	ErrUncalculated = errors.New("its formula has no current result in the file; " +
 		"recalculate the workbook in a spreadsheet program (in LibreOffice: Recalculate Hard) and save it, or write values instead" +
-		"; a formula that depends on TODAY or NOW may need the values")
+		"; if it can depend on TODAY or NOW, paste its values")
 	// ErrCalculationTimeout is an ErrUncalculated that ends VisitRows.
 	ErrCalculationTimeout = fmt.Errorf("calculating the workbook takes more than %s, so %w", calculationTimeout, ErrUncalculated)
 

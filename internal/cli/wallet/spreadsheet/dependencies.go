@@ -2,6 +2,7 @@ package spreadsheet
 
 import (
 	"cmp"
+	"encoding/hex"
 	"encoding/xml"
 	"regexp"
 	"slices"
@@ -19,6 +20,10 @@ var (
 	referencePattern = regexp.MustCompile(`(?:('(?:[^']|'')+'|[\pL\pN_.:]+)!)?` +
 		`(\$?[A-Z]{1,3}\$?\d+(?::\$?[A-Z]{1,3}\$?\d+)?|\$?[A-Z]{1,3}:\$?[A-Z]{1,3}|\$?\d+:\$?\d+)`)
 	namePattern = regexp.MustCompile(`[\pL_\\][\pL\pN_.\\]*`)
+	// tableColumnPattern matches a reference to one column of a table. The submatches are the table and either form of the column.
+	tableColumnPattern = regexp.MustCompile(`(` + namePattern.String() + `)\[(?:\[#This Row\],\[([^][']+)\]|([^][#']+))\]`)
+	// lookupPattern matches the first three arguments of a lookup. The submatches are the range and the number of the result's column.
+	lookupPattern = regexp.MustCompile(`\bVLOOKUP\([^,()"]+,([^,()"]+),(\d+)[,)]`)
 	// computedReferencePattern matches the functions that can read any cell.
 	computedReferencePattern = regexp.MustCompile(`\b(INDIRECT|OFFSET)\(`)
 )
@@ -78,10 +83,16 @@ func (f *formulaSet) isReadBy(candidate formula) bool {
 	if len(f.names) > 0 && slices.ContainsFunc(namePattern.FindAllString(strings.ToLower(candidate.text), -1), isMember) {
 		return true
 	}
+	lookup := lookupPattern.FindStringSubmatch(candidate.text)
 	for _, match := range referencePattern.FindAllStringSubmatch(candidate.text, -1) {
 		cells, err := parseRange(strings.ReplaceAll(match[2], "$", ""))
 		if err != nil { // It is part of a name or of text.
 			continue
+		}
+		// A lookup reads no column after that of its result.
+		if lookup != nil && lookup[1] == match[0] && strings.Count(candidate.text, match[0]) == 1 {
+			number, _ := strconv.Atoi(lookup[2]) // A number that overflows becomes the largest one.
+			cells.lastIndex = cells.firstIndex + min(cells.lastIndex-cells.firstIndex, number-1)
 		}
 		if strings.Count(match[2], "$") < 2*(1+strings.Count(match[2], ":")) { // A shared formula moves it for each of its cells.
 			cells.lastLine += candidate.cells.lastLine - candidate.cells.firstLine
@@ -151,19 +162,56 @@ func (w *workbook) listFormulas(sheets []*sheet) (formulas []formula, _ error) {
 		}
 		formulas = append(formulas, scanner.formulas...)
 	}
+	replaceTableColumns(formulas)
 	return formulas, nil
 }
 
-// listTables returns the tables of a sheet as names for their ranges.
+// buildColumnName returns a name for a table's column that namePattern matches as a whole.
+func buildColumnName(tableName, heading string) string {
+	return strings.ToLower(tableName) + `\` + hex.EncodeToString([]byte(strings.ToLower(heading)))
+}
+
+// replaceTableColumns makes each reference to one column of a table use the name that formulas define for it.
+func replaceTableColumns(formulas []formula) {
+	isDefined := map[string]bool{}
+	for _, defined := range formulas {
+		isDefined[defined.name] = true
+	}
+	for index := range formulas {
+		if text := &formulas[index].text; strings.Contains(*text, "[") {
+			*text = tableColumnPattern.ReplaceAllStringFunc(*text, func(reference string) string {
+				match := tableColumnPattern.FindStringSubmatch(reference)
+				if name := buildColumnName(match[1], match[2]+match[3]); isDefined[name] {
+					return name
+				}
+				return reference
+			})
+		}
+	}
+}
+
+// listTables returns the tables of a sheet and their columns, as names for their ranges.
 func (w *workbook) listTables(sheetName, partName string) (tables []formula) {
 	links, _ := w.parts.readRelationships(partName) // Most parts have none.
 	for _, link := range links {
 		var table struct {
-			Name  string `xml:"displayName,attr"`
-			Cells string `xml:"ref,attr"`
+			Name    string `xml:"displayName,attr"`
+			Cells   string `xml:"ref,attr"`
+			Columns []struct {
+				Heading string `xml:"name,attr"`
+			} `xml:"tableColumns>tableColumn"`
 		}
-		if link.Type == "table" && w.parts.unmarshalPart(link.Target, &table) == nil && table.Name != "" {
-			tables = append(tables, formula{text: table.Cells, name: strings.ToLower(table.Name), sheetName: sheetName})
+		if link.Type != "table" || w.parts.unmarshalPart(link.Target, &table) != nil || table.Name == "" {
+			continue
+		}
+		tables = append(tables, formula{text: table.Cells, name: strings.ToLower(table.Name), sheetName: sheetName})
+		cells, err := parseRange(table.Cells)
+		for offset := 0; err == nil && offset < len(table.Columns); offset++ {
+			index := cells.firstIndex + offset
+			tables = append(tables, formula{
+				text: formatCellName(index, cells.firstLine) + ":" + formatCellName(index, cells.lastLine),
+				name: buildColumnName(table.Name, table.Columns[offset].Heading), sheetName: sheetName,
+			})
 		}
 	}
 	return tables

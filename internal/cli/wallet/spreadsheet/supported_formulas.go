@@ -9,13 +9,14 @@ import (
 )
 
 // The workbook library returns 0 or a default for much that it cannot calculate, and so does a template that has not been filled.
-// Its result therefore confirms a saved one only for the forms below.
+// Its result therefore confirms a saved one only for the forms below. They have no condition, because the library differs on
+// empty cells, letter case, the truth of a number and the precision of a comparison.
 
 var (
 	// scalarFunctions take single values, and the library calculates them as spreadsheet programs do, or fails.
-	scalarFunctions = strings.Fields(`ABS CONCATENATE DATE DAY FALSE IF INT LEN MONTH NOT NOW ROUND ROUNDDOWN ROUNDUP TODAY TRUE YEAR`)
+	scalarFunctions = strings.Fields(`ABS CONCATENATE DATE DAY INT LEN MONTH NOW ROUND ROUNDDOWN ROUNDUP TODAY YEAR`)
 	// aggregateFunctions also take ranges. The library ignores an error among their arguments.
-	aggregateFunctions = strings.Fields(`AND MAX MIN OR SUM`)
+	aggregateFunctions = strings.Fields(`MAX MIN SUM`)
 	// exactLookupPattern matches the last argument with which VLOOKUP fails unless it finds its value.
 	exactLookupPattern = regexp.MustCompile(`^(0|FALSE)$`)
 	// wholeReferencePattern matches a text that is one reference.
@@ -69,9 +70,8 @@ func areTokensSupported(tokens []efp.Token) bool {
 				(slices.Contains(aggregateFunctions, current.name) || (current.name == lookupFunction && current.argumentIndex == 1))
 		case token.TSubType == efp.TokenSubTypeRange:
 			isSupported = !strings.ContainsAny(token.TValue, "[#")
-		case token.TValue == "=" || token.TValue == "<>": // The library compares letter case, and spreadsheet programs do not.
-			isSupported = token.TType == efp.TokenTypeOperand || next.TSubType == efp.TokenSubTypeNumber ||
-				(next.TSubType == efp.TokenSubTypeText && next.TValue == "")
+		case token.TType == efp.TokenTypeOperatorInfix && token.TSubType == efp.TokenSubTypeLogical:
+			isSupported = false
 		default:
 			isSupported = token.TType != efp.TokenTypeUnknown &&
 				!slices.Contains([]string{efp.TokenSubTypeError, efp.TokenSubTypeIntersection, efp.TokenSubTypeUnion}, token.TSubType)

@@ -34,6 +34,8 @@ var (
 	}
 	// ambiguousCodes are also words, names or abbreviations. In a note they count only as a whole cell, or by titleCurrencyPattern.
 	ambiguousCodes = strings.Fields("ALL AMD ANG BAM BOB CUP GEL MAD MOP PEN PHP RON SOS TOP TRY")
+	// properNamePattern matches the names of people and firms that start with the name of a unit.
+	properNamePattern = regexp.MustCompile(`\b(Sterling|Yuan|Mio) \p{Lu}\p{Ll}`)
 	// absentValuePattern matches a cell that states no currency.
 	absentValuePattern = regexp.MustCompile(`(?i)\d|^(\PL*|n/?\.?a\.?|none|no|yes|same)$`)
 )
@@ -90,7 +92,7 @@ func (c *AmountColumn) checkHeading(heading string, checksDisplay bool) error {
 
 // checkNote fails if cells, which are a title, a note or a total, name a foreign currency or another unit than that of the format.
 func (c *AmountColumn) checkNote(cells []string) error {
-	text := strings.Join(cells, " ")
+	text := properNamePattern.ReplaceAllString(strings.Join(cells, " "), "name")
 	var names []string
 	for _, match := range titleCurrencyPattern.FindAllStringSubmatch(text, -1) {
 		names = append(names, match[1]+match[2])
@@ -116,7 +118,7 @@ func (c *AmountColumn) checkNote(cells []string) error {
 	}
 	for _, name := range names {
 		if err := c.CheckCurrency(c.currency.parseCurrency(name)); err != nil {
-			return fmt.Errorf("%w; %s", err, currencyAdvice)
+			return fmt.Errorf("the word %.20q: %w; %s", name, err, currencyAdvice)
 		}
 	}
 	return nil
