@@ -173,3 +173,8 @@ The profile attributes much of the rest to branches on each transfer's shape. Th
 | Groups of 16 receipts in the trees | 4 | A proof reads twice as much. |
 
 The first two together would meet it.
+
+## Old payments in a slow archive
+
+`go test -tags external ./internal/cli -run SlowArchive -archive-segments 2000` gives a gateway with an empty disk two stores that take 100 ms for each request. In one run on three shared cores, the first payment from an empty
+state directory and a statement of 27,657 entries took 96 s together. 1,000 repeated payments got their first results within 238 s, while the same proxy's new payments took at most 118 ms.

@@ -20,6 +20,7 @@ import (
 	"github.com/nalora/nalora/internal/config/genesis"
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/health"
+	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/internal/node/keys"
 	"github.com/nalora/nalora/protocol"
@@ -100,7 +101,7 @@ type idleComponent struct{ peer.Component }
 
 func (idleComponent) Tick(time.Time) time.Time { return time.Time{} }
 
-// The ledger panics if its checkpoint is damaged. A process that outlived that would never be restarted by its supervisor.
+// A process that outlived a panic would never be restarted by its supervisor.
 func TestPanicOnTheEventLoopDoesNotWaitForBackgroundWork(t *testing.T) {
 	n := openTestNode(t, writeTestConfig(t))
 	role, blocks := openTestRole(t, n, func(time.Time) []health.Condition { return nil })
@@ -110,9 +111,32 @@ func TestPanicOnTheEventLoopDoesNotWaitForBackgroundWork(t *testing.T) {
 	// The directory's first Tick writes its cache in the background. After the panic only another Run, with ctx ended, waits for that.
 	t.Cleanup(func() { n.Loop.Run(ctx, idleComponent{}) })
 	n.Loop.Go(func() { <-ctx.Done() }, nil)
-	n.Loop.Post(func(time.Time) { panic("unreadable state") })
-	require.PanicsWithValue(t, "unreadable state", func() { _ = n.Run(ctx, role) })
+	n.Loop.Post(func(time.Time) { panic("unexpected") })
+	require.PanicsWithValue(t, "unexpected", func() { _ = n.Run(ctx, role) })
 	require.NoError(t, ctx.Err(), "the panic left Run only after its context had ended")
+}
+
+func TestNodeOpensAgainAfterAnUnreadableState(t *testing.T) {
+	for name, schedule := range map[string]func(n *Node, work func()){
+		"event loop": func(n *Node, work func()) { n.Loop.Post(func(time.Time) { work() }) },
+		"job":        func(n *Node, work func()) { n.Loop.Go(work, nil) },
+		"worker":     func(n *Node, work func()) { n.Compute.Go(work, nil) },
+	} {
+		for failureCount, expectedErr := range map[int]error{1: nil, 2: ledger.ErrUnreadableState} {
+			runCount := 0
+			err := OpenAndRun(t.Context(), writeTestConfig(t), func(ctx context.Context, n *Node, stop context.CancelCauseFunc) error {
+				role, blocks := openTestRole(t, n, func(time.Time) []health.Condition { return nil })
+				if runCount++; runCount <= failureCount {
+					schedule(n, func() { panic(ledger.ErrUnreadableState) })
+				} else {
+					n.Loop.Post(func(time.Time) { stop(nil) })
+				}
+				return errors.Join(n.Run(ctx, role), blocks.Close())
+			})
+			require.ErrorIs(t, err, expectedErr, name)
+			require.Equal(t, 2, runCount, name)
+		}
+	}
 }
 
 func TestAdminEndpointFollowsTheLifecycle(t *testing.T) {

@@ -37,7 +37,7 @@ func (p *pagedCheckpoint) ReportFailure(err error) {
 		// An empty file needs no free block.
 		err = errors.Join(err, store.ReplaceFile(c.config.FS, c.files.getPath(verificationRequestName), nil))
 	}
-	c.config.Logger.Error("cannot read accounts from the checkpoint; the node stops, and its next start replaces what is damaged",
+	c.config.Logger.Error("cannot read accounts from the checkpoint; the node opens its data again, and replaces what is damaged",
 		"directory", c.files.getCheckpointPath(p.id), "error", err)
 }
 

@@ -15,16 +15,6 @@ import (
 	"github.com/nalora/nalora/internal/testnet/knownissue"
 )
 
-func TestKnownIssueDamagedCheckpointStopsNode(t *testing.T) {
-	original := chaintest.NewNode(t, buildPagedReference(t, 8), chain.Config{Limits: pagingLimits})
-	original.AdvanceToTip()
-	require.NoError(t, original.Close())
-	disk := original.Disk.Crash(100, 0)
-	storetest.FlipBit(t, disk, dataDirectory+"/checkpoints/6/0000000000000000.v1", 6000)
-	node := original.OpenDisk(disk)
-	assert.NotPanics(knownissue.ExpectFailure(t), func() { requireAccounts(t, node) })
-}
-
 func TestKnownIssueScrubberSkipsReplayBases(t *testing.T) {
 	reference := newReference(t)
 	for range 70 {

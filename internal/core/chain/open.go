@@ -23,6 +23,9 @@ func Open(config Config) (*Chain, error) {
 		return nil, fmt.Errorf("lock %s, which another process may be using: %w", config.Directory, err)
 	}
 	c, err := load(config)
+	if errors.Is(err, ledger.ErrUnreadableState) { // The replay has requested the verification of the checkpoint.
+		c, err = load(config)
+	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the chain in %s: %w", config.Directory, err), lock.Close())
 	}
@@ -55,7 +58,7 @@ func load(config Config) (*Chain, error) {
 		maintenance: maintenance{reservations: map[uint64]store.Position{}, reclaimedHeights: map[uint64]uint64{}},
 	}
 	c.damage.state.Store(new(damageState))
-	if err := c.recoverChain(); err != nil {
+	if err := ledger.CatchUnreadableState(c.recoverChain); err != nil {
 		return nil, errors.Join(err, c.files.close())
 	}
 	return c, nil

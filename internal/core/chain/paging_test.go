@@ -14,6 +14,7 @@ import (
 	"github.com/nalora/nalora/internal/core/peer/peertest"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/internal/storage/store/storetest"
+	"github.com/nalora/nalora/protocol"
 )
 
 const pagedAccountCount = 250
@@ -117,4 +118,20 @@ func TestDamagedCheckpointIsNotTrustedAgainBeforeItIsReplaced(t *testing.T) {
 		node.Chain, node.Disk = opened, config.FS.(*storetest.Disk)
 		requireAccounts(t, node)
 	}
+}
+
+func TestOpenReplaysPastADamagedAccount(t *testing.T) {
+	reference := buildPagedReference(t, 8)
+	node := chaintest.NewNode(t, reference, chain.Config{Limits: pagingLimits})
+	node.AdvanceToTip()
+	var transfers []*protocol.Transaction
+	for index := 1; index < pagedAccountCount; index += 30 {
+		transfers = append(transfers, reference.SignTransfer(reference.GetAccount(0), reference.GetAccount(index).Address, 1))
+	}
+	require.NoError(t, node.Import(reference.AppendTransactions(transfers...).Block))
+	require.NoError(t, node.Finalize(node.Now, &reference.CertifyTip().Certificate))
+	require.NoError(t, node.Sync()) // No job runs, so only the log has the block.
+	disk := node.Disk.Crash(100, 0)
+	storetest.FlipBit(t, disk, dataDirectory+"/checkpoints/6/0000000000000000.v1", 6000)
+	requireAccounts(t, node.OpenDisk(disk))
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -120,13 +119,11 @@ func (i *CheckpointImporter) Finish() (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { // No state depends on the runs, so a failed read only ends the import.
-		if failure := recover(); failure != nil {
-			if err, _ = failure.(error); !errors.Is(err, ErrUnreadableState) {
-				panic(failure)
-			}
-		}
-	}()
+	// No state depends on the runs, so a failed read only ends the import.
+	return CatchUnreadableState(func() error { return i.finishWithStorage(storage) })
+}
+
+func (i *CheckpointImporter) finishWithStorage(storage Storage) (err error) {
 	e := &i.encoder
 	for _, run := range i.runs {
 		run.storage = storage

@@ -44,3 +44,15 @@ var (
 
 // ErrUnreadableState is wrapped by the panic of a State or a Snapshot that cannot read intact data from its Storage.
 var ErrUnreadableState = errors.New("cannot read the accounts from the checkpoint")
+
+// CatchUnreadableState returns the error of run, or its panic with ErrUnreadableState. The state that has panicked must not be used again.
+func CatchUnreadableState(run func() error) (err error) {
+	defer func() {
+		if failure := recover(); failure != nil {
+			if err, _ = failure.(error); !errors.Is(err, ErrUnreadableState) {
+				panic(failure)
+			}
+		}
+	}()
+	return run()
+}
