@@ -26,3 +26,5 @@
   which an independent test showed that this fix had dropped (`TestRunWaitsWhileBatchOfVersion3IsPaying`).
 - **Tests:** `TestConcurrentFilesPaySharedRowOnce`, `TestRowInFlightBlocksDifferentFile`, `TestUnfinishedBatchBlocksOtherHostsUntilItEnds`,
   `TestRejectedRowMovesToAnotherFileOnlyAfterItsWithdrawal`. The property test now also races and kills different files, and catches the fix's removal at seed 15.
+- **After an independent test of the fix:** a batch that `--ignore-batch` had passed was resumed beside the later one. The later commitment now has a mark, for which a resumed batch
+  waits (`TestIgnoredBatchDoesNotResumeBesideTheLaterOne`). Waiting for every later batch would deadlock with one that waits itself. A commitment from before the flag has no mark.

@@ -25,6 +25,8 @@ const (
 	rowsTextBytes = len(commitmentPrefix) + 32
 	// batchIDBytes is the length of a batch's ID, which is a prefix of the hexadecimal hash of its closing key.
 	batchIDBytes = 16
+	// overtakingSuffix ends the reference of a batch that may run before an earlier one has finished.
+	overtakingSuffix = " +"
 )
 
 // ErrBatchConflict means that the batch's name belongs to other rows than those of the file.
@@ -50,7 +52,7 @@ func (c *commitment) getRowsText() string { return c.reference[:min(len(c.refere
 // getID returns "" for a batch that an earlier version has started.
 func (c *commitment) getID() string {
 	_, id, _ := strings.Cut(c.reference[len(c.getRowsText()):], " ")
-	return id
+	return strings.TrimSuffix(id, overtakingSuffix)
 }
 
 func formatBatchID(closingKey protocol.PaymentKey) string {
@@ -78,7 +80,11 @@ func (r *runner) buildCommitmentReference() (string, error) {
 		return computeCommitmentReference(r.journal.File.Rows), nil
 	}
 	closingKey, err := protocol.HashPaymentKey(r.payer.GetAddress(), r.journal.deriveOpenKey(r.closingIndex))
-	return r.rowsText + " " + formatBatchID(closingKey), err
+	reference := r.rowsText + " " + formatBatchID(closingKey)
+	if len(r.IgnoredBatchIDs) > 0 {
+		reference += overtakingSuffix
+	}
+	return reference, err
 }
 
 // deriveCommitmentKey returns the payment key of a batch's commitment. Changing this function would let old batches change.

@@ -34,6 +34,7 @@ type duplicateFinder struct {
 	indexes    []int // Of the unpaid rows.
 	start      protocol.Timestamp
 	rowsText   string // Of a commitment to the file's rows.
+	isResumed  bool   // The batch had its commitment before this run.
 	batches    batchHistory
 	rejections []rejection // Those that resemble an unpaid row.
 	// isDisjoint has the names of this host's batches of which no row resembles an unpaid row.
@@ -55,7 +56,7 @@ type duplicateFinder struct {
 func newDuplicateFinder(journal *Journal, unpaidIndexes []int, start protocol.Timestamp, rowsText string) *duplicateFinder {
 	finder := &duplicateFinder{
 		journal: journal, indexes: unpaidIndexes, start: start, rowsText: rowsText,
-		batches: newBatchHistory(), isDisjoint: map[string]bool{},
+		isResumed: journal.commitment != nil, batches: newBatchHistory(), isDisjoint: map[string]bool{},
 		matches: map[Payment]*earlierPayment{}, references: map[Payment][]string{}, corrections: map[Payment]string{},
 		datedRows: map[Payment]string{},
 	}

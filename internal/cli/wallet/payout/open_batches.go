@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nalora/nalora/protocol"
@@ -13,7 +14,7 @@ import (
 // maxRejectedOccurrence bounds the identical rows among which that of a rejection is searched.
 const maxRejectedOccurrence = 64
 
-// ErrOpenBatch means that an earlier batch can still pay rows, which may be those of the file.
+// ErrOpenBatch means that another batch can still pay rows, which may be those of the file.
 var ErrOpenBatch = errors.New("another batch may still pay rows")
 
 // closing is the receipt of a batch's closing key.
@@ -29,7 +30,7 @@ type rejection struct {
 	sequence uint64
 }
 
-// openBatch is an earlier batch that may still pay a row of the file.
+// openBatch is another batch that may still pay a row of the file.
 type openBatch struct {
 	commitment
 	name       string // Empty if it is unknown.
@@ -76,14 +77,14 @@ func (h *batchHistory) canRetry(batchName string, rejected rejection) bool {
 	return false
 }
 
-// findOpenBatch returns the newest earlier batch that may still pay a row of the file, or nil. A commitment does not reveal its rows,
+// findOpenBatch returns the newest other batch that may still pay a row of the file, or nil. A commitment does not reveal its rows,
 // so only the receipt of its closing key proves that the account's entries have all of them.
 func (f *duplicateFinder) findOpenBatch(ignoredIDs []string) (newest *openBatch) {
-	if f.journal.hasSentPayments() { // The batch was accepted before, and every later one waits for it.
-		return nil
-	}
-	history := &f.batches
-	for other, name := range f.listEarlierBatches() {
+	// A batch that has sent payments was accepted before. A later one waits for it, unless its user has stated that it is not running.
+	history, isAccepted := &f.batches, f.journal.hasSentPayments()
+	for other, name := range f.listOtherBatches(func(other commitment, isEarlier bool) bool {
+		return (isEarlier && !isAccepted) || (!isEarlier && f.isResumed && strings.HasSuffix(other.reference, overtakingSuffix))
+	}) {
 		if id := other.getID(); ValidateBatchID(id) != nil || slices.Contains(ignoredIDs, id) || f.isDisjoint[name] {
 			continue
 		}

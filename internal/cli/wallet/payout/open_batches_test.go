@@ -134,3 +134,16 @@ func TestRunWaitsWhileBatchOfVersion3IsPaying(t *testing.T) {
 		require.NoError(t, runWithPayer(t, buildFile("c", "1 bonus"), ledger, 3*time.Second))
 	})
 }
+
+func TestIgnoredBatchDoesNotResumeBesideTheLaterOne(t *testing.T) {
+	ledger, may, june := newMockLedger(), buildFile("may", "1 power", "5 rent"), buildFile("june", "2 water", "5 rent")
+	ledger.beforeReply = func() error { return errCrash }
+	requireRun(t, vfs.NewMem(), may, ledger, payout.Options{}, 1, "crash")
+	_, err := runPayout(t, vfs.NewMem(), june, ledger, payout.Options{})
+	options := payout.Options{IgnoredBatchIDs: regexp.MustCompile(`\w+$`).FindAllString(err.Error(), 1)}
+	requireRun(t, vfs.NewMem(), june, ledger, options, 1, "crash")
+	ledger.beforeReply = func() error { return nil }
+	requireRun(t, vfs.NewMem(), may, ledger, payout.Options{}, 0, unfinishedBatch)
+	requireRun(t, vfs.NewMem(), june, ledger, payout.Options{}, 1, "")
+	requireRun(t, vfs.NewMem(), may, ledger, payout.Options{}, 0, resemblance)
+}

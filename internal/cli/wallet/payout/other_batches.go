@@ -55,8 +55,14 @@ func (h *batchHistory) hashKey(key string) protocol.PaymentKey {
 
 // listEarlierBatches returns the commitments that precede that of the journal's batch, each with its batch's name if that is known.
 func (f *duplicateFinder) listEarlierBatches() map[commitment]string {
+	return f.listOtherBatches(func(_ commitment, isEarlier bool) bool { return isEarlier })
+}
+
+// listOtherBatches is listEarlierBatches for the commitments that isSelected accepts.
+func (f *duplicateFinder) listOtherBatches(isSelected func(other commitment, isEarlier bool) bool) map[commitment]string {
 	journal, history := f.journal, &f.batches
-	own, isListed := history.commitments[history.hashKey(deriveCommitmentKey(journal.batchName))]
+	ownKey := history.hashKey(deriveCommitmentKey(journal.batchName))
+	own, isListed := history.commitments[ownKey]
 	if !isListed && journal.commitment != nil {
 		own, isListed = *journal.commitment, true
 	}
@@ -68,13 +74,13 @@ func (f *duplicateFinder) listEarlierBatches() map[commitment]string {
 	for _, name := range knownNames {
 		names[history.hashKey(deriveCommitmentKey(name))] = name
 	}
-	earlier := map[commitment]string{}
+	selected := map[commitment]string{}
 	for key, other := range history.commitments {
-		if !isListed || other.sequence < own.sequence {
-			earlier[other] = names[key]
+		if key != ownKey && isSelected(other, !isListed || other.sequence < own.sequence) {
+			selected[other] = names[key]
 		}
 	}
-	return earlier
+	return selected
 }
 
 // isRowWithdrawn reports whether the batch batchName has cancelled row.
