@@ -22,3 +22,9 @@ A restarted witness also showed nothing if its newest slice of that shard was mo
 In that run it must resume within 3 s, so it does the same in both. Only storage that cannot be rolled back, such as a hardware counter, would tell them apart. Files that are copied over existing ones keep the birth time too.
 
 **Tests.** `TestCommitteeThatWasCopiedBackWaitsForSlowWitnesses`, `TestMovedValidatorsRestartAsUsual` and `TestRestartedWitnessShowsAHeaderThatItCreditedLongAgo`. `TestKnownIssueRollbackWithSlowWitnesses` shows the rest.
+
+## A move of half the stake
+
+**Found by** an independent test of this fix. With one validator and one gateway down, two moved validators of four waited for that gateway, since the only uncopied log held less than a third.
+
+**Fix.** After the usual 1 s, a copy counts unless the copies and the incomplete logs form a quorum by themselves. `TestMovedValidatorsRestartAsUsual` has the case.

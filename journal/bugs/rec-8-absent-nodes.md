@@ -21,3 +21,8 @@
 **Found by** reading. A follower could report 1,024 absent nodes and an order names at most 512, so no order could pass. A longer report was also cut off at its last entries, absent or not.
 
 **Fix.** Beyond 512, the peer that reports the most counts as absent instead. A full report drops its covered entries first. `TestOrderCanNameEveryAbsentNodeOfASurvey` shows it.
+
+## Why a stopped, unknown node stays open
+
+No reachable disk names a node that joined after every surviving snapshot, unless it became a member, in which case other shards show the later epoch. A run with such a node and a run without it give the validators
+the same inputs. The second must end in a ceremony, so the first does too. `TestKnownIssueCeremonyMissesUnknownNode` shows it.

@@ -15,3 +15,6 @@
 
 **Tests.** `TestShardResumesAfterHalfOfItsStakeHasStartedWithAnOrder` and `TestSignersOfAnUncertifiedOrderAskForAnotherAndSignIt`. The reproducer was adapted: it names the absent validator as lost, and waits for
 "has consented" instead of "has signed".
+
+**Left open.** `TestKnownIssueLoneSignerOfAnOrderStaysFenced` shows that cost. A finalization above the signer's probed view proves that the order can no longer be certified, so the signer could then lower the view of its log.
+That was not built, because it would be the only rule that lowers a vote log, and the recovery model does not cover it.

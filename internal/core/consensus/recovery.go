@@ -102,6 +102,7 @@ func (e *Engine) evaluateProbe(now time.Time) {
 	recovery.lacksCompleteLogs = now.Sub(recovery.incompleteSince) >= activeReplyTimeout // Outdated replies have been replaced by then.
 	if !isShardRunning {
 		recovery.isWitnessed = hasQuorum && e.pollWitnesses(now)
+		e.confirmCopyByMembers(now)
 		if !hasQuorum || !hasCompleteThird {
 			probe.stoppedSince = time.Time{}
 			return

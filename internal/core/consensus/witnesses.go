@@ -58,13 +58,24 @@ func (e *Engine) pollWitnesses(now time.Time) (isDone bool) {
 		e.witnessDeadline = now.Add(activeReplyTimeout)
 	}
 	isComplete := e.config.Application.QueryWitnesses()
-	e.epoch.hasAllWitnesses = (e.epoch.hasAllWitnesses || isComplete) && !e.epoch.isSuccessorClaimed
+	e.epoch.isCopyConfirmed = (e.epoch.isCopyConfirmed || isComplete) && !e.epoch.isSuccessorClaimed
 	return (isComplete || e.pollDeadline(now, e.witnessDeadline)) && !e.epoch.isSuccessorClaimed
+}
+
+// confirmCopyByMembers ends the wait of a copied log for silent witnesses unless the logs that do not count form a quorum by
+// themselves. Every quorum of responders then has a member that was not rolled back with them.
+func (e *Engine) confirmCopyByMembers(now time.Time) {
+	epoch, responders := e.epoch, e.recovery.probe.responders
+	uncountedStake := epoch.sumStake(func(index int) bool { return responders[index] == responderIncomplete })
+	if e.config.IsCopied && !epoch.isCopyConfirmed && e.recovery.isWitnessed && !protocol.IsQuorum(uncountedStake, epoch.totalStake) {
+		epoch.isCopyConfirmed = true
+		e.scheduleTick(now, now.Add(time.Millisecond))
+	}
 }
 
 // isLogTrusted reports whether the log counts as complete in a probe. Only the witnesses can tell a moved log from an old backup.
 func (e *Engine) isLogTrusted() bool {
-	return e.log.signer.IsComplete && (!e.config.IsCopied || e.epoch.hasAllWitnesses || e.recovery.phase >= PhaseActive)
+	return e.log.signer.IsComplete && (!e.config.IsCopied || e.epoch.isCopyConfirmed || e.recovery.phase >= PhaseActive)
 }
 
 // detectForgottenVote examines a valid certificate for a signature of this validator that its log lacks.

@@ -105,8 +105,9 @@ func (c *Checker) requestRevocations() {
 		for _, shard := range record.listAffectedShards() {
 			if check := record.revocations[shard]; check.needsCheck {
 				check.needsCheck = false
-				for _, id := range c.config.Directory.GetCommittee(shard).Directory.NodeKeys {
-					c.sendMessage(id, &message{isRequest: true, order: record.Order, isRevocationRequest: true})
+				ownMembers := c.config.Chain.GetCommitted().Committee.Directory.NodeKeys
+				for _, id := range slices.Concat(c.config.Directory.GetCommittee(shard).Directory.NodeKeys, ownMembers) {
+					c.sendMessage(id, &message{isRequest: true, order: record.Order, isRevocationRequest: true, affectedShard: shard})
 				}
 			}
 		}
@@ -171,14 +172,27 @@ func (c *Checker) serveRevocation(requester peer.ID, order *ceremony.Order) {
 	}, func() {})
 }
 
-func (c *Checker) handleRevocation(from peer.ID, shard protocol.ShardID, hash protocol.Hash) {
-	record := c.findOrder(hash)
+// passOnRevocation responds to a node of this shard if record, which may be nil, abandons no block of shard.
+func (c *Checker) passOnRevocation(requester peer.ID, record *orderRecord, shard protocol.ShardID) {
+	if record != nil && record.revocations[shard] != nil && (record.revocations[shard].isProved || record.isRevoked()) {
+		c.sendMessage(requester, &message{revokedOrderHash: &record.hash, affectedShard: shard})
+	}
+}
+
+// handleRevocation also accepts the result of a third of this shard's stake. Members that disagree would otherwise reject each other's
+// proposals for as long as the affected shard lacks its quorum.
+func (c *Checker) handleRevocation(from peer.ID, shard protocol.ShardID, response *message) {
+	if shard == c.shard {
+		shard = response.affectedShard
+	}
+	record := c.findOrder(*response.revokedOrderHash)
 	if record == nil || shard == c.shard {
 		return
 	}
 	if check := record.revocations[shard]; check != nil && !slices.Contains(check.revokers, from) {
 		check.revokers = append(check.revokers, from)
-		check.isProved = check.isProved ||
-			protocol.IsQuorum(c.sumStake(shard, func(id peer.ID) bool { return slices.Contains(check.revokers, id) }))
+		isRevoker := func(id peer.ID) bool { return slices.Contains(check.revokers, id) }
+		check.isProved = check.isProved || protocol.IsQuorum(c.sumStake(shard, isRevoker)) ||
+			protocol.IntersectsQuorums(sumMemberStake(c.config.Chain.GetCommitted().Committee, isRevoker))
 	}
 }

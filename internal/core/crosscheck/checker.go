@@ -176,7 +176,7 @@ func (c *Checker) Handle(now time.Time, from peer.ID, payload []byte) error {
 	case shard == c.shard && received.haltedHeight != nil:
 		c.serveClosedBranch(from, received.epoch, *received.haltedHeight)
 	case received.revokedOrderHash != nil:
-		c.handleRevocation(from, shard, *received.revokedOrderHash)
+		c.handleRevocation(from, shard, received)
 	case received.evidence != nil:
 		if received.order == nil || record != nil { // An order that this node cannot verify may resolve the fork.
 			err = c.handleEvidence(from, received.evidence)
@@ -191,7 +191,9 @@ func (c *Checker) Handle(now time.Time, from peer.ID, payload []byte) error {
 		err = c.recordOutboxProof(shard, received.outboxProof)
 	case !received.isRequest:
 		err = c.handleResponse(now, from, shard, received)
-	case shard != c.shard && received.order != nil && received.isRevocationRequest:
+	case shard == c.shard && received.isRevocationRequest:
+		c.passOnRevocation(from, record, received.affectedShard)
+	case received.order != nil && received.isRevocationRequest:
 		c.serveRevocation(from, received.order)
 	case shard != c.shard:
 		c.respondToOtherShard(from, shard, received.epoch, record)

@@ -41,6 +41,8 @@ type message struct {
 	// order is passed on within a shard, and with evidence it resolves that fork. Another shard records it, unless isRevocationRequest.
 	order               *ceremony.Order
 	isRevocationRequest bool
+	// affectedShard is the subject of a revocation, within one shard.
+	affectedShard protocol.ShardID
 	// recordedOrderHash confirms that the order of the request is durable, and revokedOrderHash that it abandons none of the
 	// sender's blocks.
 	recordedOrderHash, revokedOrderHash *protocol.Hash
@@ -68,6 +70,7 @@ func (m *message) Code(c *codec.Codec) {
 	codec.Optional(c, &m.surveyEntries, (*surveyEntries).code)
 	codec.Optional(c, &m.order, (*ceremony.Order).Code)
 	c.Bool(&m.isRevocationRequest)
+	m.affectedShard.Code(c)
 	codec.Optional(c, &m.recordedOrderHash, (*protocol.Hash).Code)
 	codec.Optional(c, &m.revokedOrderHash, (*protocol.Hash).Code)
 	codec.Optional(c, &m.haltedHeight, func(height *uint64, c *codec.Codec) { c.Varint(height) })

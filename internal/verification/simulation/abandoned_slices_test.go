@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"strconv"
 	"testing"
 	"time"
 
@@ -96,22 +97,32 @@ func TestOrderThatNeverTookEffectDoesNotBlockCredits(t *testing.T) {
 }
 
 func TestUnusedOrderDoesNotBlockARestartedDestinationWhileTheSourceIsStalled(t *testing.T) {
-	t.Parallel()
-	s, order := stallUntilIntactValidatorReturns(t, 24*time.Hour)
-	other := s.shards[1]
-	s.restartWithOrder(order, s.validators[0])
-	s.RunFor(8 * time.Second)
-	for _, h := range other.validators[:2] {
-		h.restartProcess(2 * time.Second)
+	// All four find the revocation in their chain. Two that sync a snapshot without the credited header learn it from the others.
+	for _, restartedCount := range []int{4, 2} {
+		t.Run(strconv.Itoa(restartedCount), func(t *testing.T) {
+			t.Parallel()
+			s, order := stallUntilIntactValidatorReturns(t, 24*time.Hour)
+			other := s.shards[1]
+			s.restartWithOrder(order, s.validators[0])
+			s.RunFor(8 * time.Second)
+			inbox := other.validators[0].getChannel(s.id).Inbox
+			for _, h := range other.validators[:restartedCount] {
+				h.restartProcess(2 * time.Second)
+				if restartedCount == 2 {
+					s.plan.maxCatchUpBytes = 1
+					h.loseDisk(diskEmptyData)
+					require.NoError(t, h.disk.memory.RemoveAll(mirrorDirectory))
+				}
+			}
+			s.RunFor(1500 * time.Millisecond)
+			for _, h := range s.validators[2:] {
+				h.killProcess()
+			}
+			s.RunFor(time.Second)
+			requireCreditedOutbox(t, s, other, inbox.Size+2)
+			require.Nil(t, s.violation)
+		})
 	}
-	s.RunFor(1500 * time.Millisecond)
-	for _, h := range s.validators[2:] {
-		h.killProcess()
-	}
-	require.Less(t, other.validators[3].getChannel(s.id).Inbox.Size, s.validators[0].getChannel(other.id).Outbox.Size)
-	s.RunFor(time.Second)
-	requireCreditedOutbox(t, s, other, 1)
-	require.Nil(t, s.violation)
 }
 
 // stallUntilIntactValidatorReturns returns an approved order that names the last validator as lost, 4 s before it returns with the

@@ -9,14 +9,21 @@ import (
 )
 
 func TestCommitteeThatWasCopiedBackWaitsForSlowWitnesses(t *testing.T) {
-	t.Parallel()
+	for _, lastLoss := range []diskLoss{diskCopied, diskOld} {
+		t.Run(string(lastLoss), func(t *testing.T) {
+			t.Parallel()
+			startQuietWorld(t, 3, 24*time.Hour).requireWaitOfCopies(t, diskCopied, diskCopied, diskCopied, lastLoss)
+		})
+	}
+}
+
+func (s *shard) requireWaitOfCopies(t *testing.T, losses ...diskLoss) {
 	const witnessOutage = 6 * time.Second
-	s := startQuietWorld(t, 3, 24*time.Hour)
 	s.backUpDisks()
 	s.RunFor(1500 * time.Millisecond)
-	for _, h := range s.validators {
+	for index, h := range s.validators {
 		h.restartProcess(time.Second)
-		h.loseDisk(diskCopied)
+		h.loseDisk(losses[index])
 	}
 	s.cutOffHost(s.gateways[0], witnessOutage)
 	s.injectIsolation(witnessOutage)
@@ -48,4 +55,5 @@ func TestMovedValidatorsRestartAsUsual(t *testing.T) {
 	s.injectIsolation(disasterPeriod)
 	requireRestart()
 	requireRestart(s.validators[0])
+	requireRestart(s.validators[:2]...)
 }

@@ -3,13 +3,17 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/internal/core/crosscheck"
 	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/testnet/knownissue"
+	"github.com/nalora/nalora/protocol"
 )
 
 func TestKnownIssueRollbackWithSlowWitnesses(t *testing.T) {
@@ -47,4 +51,53 @@ func TestKnownIssueClonedValidatorSignsTwice(t *testing.T) {
 func TestKnownIssueSlowMemberBesideFaultyOnes(t *testing.T) {
 	s := startShardWithSlowMembers(behaviorTestSeed, "partial_blocks", 1, 1, 400*time.Millisecond, 0)
 	assert.Less(knownissue.ExpectFailure(t), s.measureLongestWait(t), certificationLimit)
+}
+
+func TestKnownIssueCeremonyMissesUnknownNode(t *testing.T) {
+	s := startQuietWorld(t, 15, 24*time.Hour)
+	holder := s.gateways[0]
+	s.injectIsolation(3 * time.Second)
+	s.RunFor(500 * time.Millisecond)
+	backUpHosts(s.validators...)
+	s.RunFor(2 * time.Second)
+	holder.killProcess()
+	s.gateways[0] = s.createHost(s.generateKey(), nil) // The restored configurations list only this one.
+	s.gateways[0].installSigner(true)
+	s.gateways[0].startProcess()
+	restoreDisks(s.validators...)
+	s.RunFor(4 * time.Second)
+	require.Empty(t, s.proposeRestart().LostNodes)
+	s.startCeremony()
+	s.RunFor(4 * time.Second)
+	assert.Nil(knownissue.ExpectFailure(t), s.violation)
+}
+
+func TestKnownIssueFutureSliceOfAbandonedEpoch(t *testing.T) {
+	s, order := stallByRestoredFlag(t)
+	order.Approve(s.unionKey)
+	s.restartWithOrder(order, s.validators...)
+	s.RunFor(4 * time.Second)
+	checker, err := crosscheck.Open(crosscheck.Config{
+		Chain: s.shards[1].validators[0].process.replica.Chain(), Directory: s.shards[1].validators[0].process.replica.Directory(),
+		FS: s.shards[1].validators[0].disk.memory, SignerDirectory: signerDirectory,
+	})
+	require.NoError(t, err)
+	reverted := &protocol.CertifiedHeader{Certificate: protocol.Certificate{Vote: protocol.Vote{Epoch: order.Epoch + 1}}}
+	reverted.Header.Time = order.IssuedAt - 1
+	require.True(t, checker.IsAbandoned(reverted))
+	reverted.Header.Time = order.IssuedAt.Add(time.Hour) // The clocks were ahead when it was certified.
+	assert.True(knownissue.ExpectFailure(t), checker.IsAbandoned(reverted))
+}
+
+func TestKnownIssueLoneSignerOfAnOrderStaysFenced(t *testing.T) {
+	s, order := stallUntilIntactValidatorReturns(t, 24*time.Hour)
+	participants := s.validators[:3]
+	hasSigned := func(h *host) bool { return h.process != nil && h.process.newestVotes != sentVotes{} }
+	s.restartWithOrder(order, participants...)
+	require.True(t, s.RunUntil(3*time.Second, func() bool { return slices.ContainsFunc(participants, hasSigned) }))
+	signer, height := participants[slices.IndexFunc(participants, hasSigned)], len(s.history)
+	s.restartWithOrder(nil, participants...)
+	s.RunFor(15 * time.Second)
+	require.Greater(t, len(s.history), height+2, "the others have resumed without the order")
+	assert.Empty(knownissue.ExpectFailure(t), signer.listConditionCodes())
 }

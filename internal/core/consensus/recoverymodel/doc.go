@@ -13,6 +13,9 @@
 // A lost log counts as faulty only until its validator has recovered, so one run can lose far more than a third of the
 // logs. Besides forks, the search reports a fence below a vote of an earlier process, which is a fork's first step.
 //
+// A second, smaller model in reversion_test.go covers a ceremony that reverts a block: absent and returning nodes, gateway tiers,
+// partly used orders, key steps, and another shard's buffered slices. Its search is exhaustive.
+//
 // Validators are named A to F in traces. In a validatorSet, bit 0 is A. For a longer search, run
 //
 //	go test ./internal/core/consensus/recoverymodel -runs 1000000 -states 22000000 -timeout 1h
