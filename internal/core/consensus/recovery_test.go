@@ -252,13 +252,13 @@ func TestFencedMemberFetchesTheNextParent(t *testing.T) {
 	c.dropVotes(func(vote *protocol.Vote) bool { return vote.Kind == protocol.VoteFinalize })
 	c.RunFor(200 * time.Millisecond)
 	node, epoch := c.nodes[3], c.nodes[0].engine.epoch
-	c.killNodes(c.nodes[2:]...)
-	c.RunFor(time.Second)
+	c.killNodes(node)
+	c.dropMessages(func(_, _ *testNode, message *Message) bool { return message.Proposal != nil }) // It would fetch its parent too.
+	c.RunFor(20 * time.Millisecond)
 	parentHash, _ := epoch.getBlockHash(epoch.notarizedView)
 	delete(node.headers, parentHash)
 	node.start(false)
-	c.nodes[0].withholdsVotes, c.nodes[1].withholdsVotes = true, true
-	require.True(t, c.RunUntil(time.Second, func() bool { return node.headers[parentHash] != nil }))
+	require.True(t, c.RunUntil(BaseGracePeriod/2, func() bool { return node.headers[parentHash] != nil }), "before a block is due")
 	assert.Equal(t, PhaseFenced, node.getStatus().Phase)
 }
 

@@ -129,10 +129,12 @@ func (m *Monitor) isVoteRecent(now time.Time, vote Position) bool {
 	return vote != Position{} && vote.Compare(m.findProgress(now.Add(-voteWindow)).position) >= 0
 }
 
-// hasPeers reports whether there is evidence of another member, or the committee has no other.
+// hasPeers reports whether there is evidence of another member, or this member is a quorum by itself.
 func (m *Monitor) hasPeers(now time.Time) bool {
 	nodeKeys := m.committee.Directory.NodeKeys
-	return slices.Equal(nodeKeys, []peer.ID{m.config.Self}) || slices.ContainsFunc(nodeKeys, func(id peer.ID) bool {
+	document, ownIndex := &m.committee.Document, slices.Index(nodeKeys, m.config.Self)
+	isQuorum := ownIndex >= 0 && protocol.IsQuorum(document.Members[ownIndex].Stake, document.SumStake())
+	return isQuorum || slices.ContainsFunc(nodeKeys, func(id peer.ID) bool {
 		return id != m.config.Self && (m.records[id].isReporting(now) || m.records[id].hasSigned(now))
 	})
 }
@@ -230,5 +232,9 @@ func explainStall(summary *Summary) Condition {
 			descriptions = append(descriptions, fmt.Sprintf("%s (%s)", member.Name, cause))
 		}
 	}
-	return CodeQuorumLost.NewCondition("it lacks %s", strings.Join(descriptions, ", "))
+	detail := "it lacks " + strings.Join(descriptions, ", ")
+	if !protocol.IntersectsQuorums(summary.ReportingStake, summary.TotalStake) { // The silent members could be a quorum.
+		detail += "; or this node is cut off from them, and the shard certifies"
+	}
+	return CodeQuorumLost.NewCondition("%s", detail)
 }

@@ -389,3 +389,21 @@ func TestEndOfAStallIsPublishedWithItsFirstBlock(t *testing.T) {
 	require.Empty(t, published.Conditions)
 	require.EqualValues(t, 40, published.OnlineStake, "the votes for the last block before the stall are still recent")
 }
+
+func TestValidatorThatCertifiesAloneIsNotCutOff(t *testing.T) {
+	s := newTestShard(t)
+	s.committee.Document.Members[0].Stake = 100
+	dominant := s.members[0]
+	for _, member := range s.members[1:] {
+		member.isPaused = true
+	}
+	for range 20 {
+		s.advanceTime(time.Second)
+		s.height++
+		tip := &protocol.CertifiedHeader{Header: protocol.Header{Height: s.height, Time: protocol.NewTimestamp(s.now)}}
+		tip.Certificate.Vote.View, tip.Certificate.Signers = s.height, []byte{1}
+		dominant.local.Vote = Position{View: s.height}
+		dominant.ObserveCommit(s.now, tip)
+	}
+	require.NotContains(t, dominant.listCodes(), CodeCutOff)
+}

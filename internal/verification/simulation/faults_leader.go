@@ -104,6 +104,9 @@ func (s *shard) injectHiddenView(leader, victim *host) {
 	victim.disk.backup = cloneDisk(victim.disk.memory, false)
 	s.impairHosts(duration+messageDelay, leader, victim)
 	s.network.addRule(duration, func(from, to *host) time.Duration {
+		if from == victim && victim.process == firstProcess { // The leader's reply to the probe would show the vote.
+			return dropMessage
+		}
 		if from == leader && (to != victim || victim.process != firstProcess) {
 			return messageDelay
 		}

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"time"
+
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/protocol"
 )
@@ -22,6 +24,7 @@ type firm struct {
 	submitter        account // Pays the fees of orders and resolutions.
 	actionCount      uint64
 	balance, spent   uint64
+	spentOn          time.Time // The day of spent.
 	orderCount       uint64
 	isFrozen         bool
 	issued, redeemed uint64
@@ -43,14 +46,9 @@ func (s *shard) createFirm() {
 // submitFirmTransaction never waits for an earlier one, so payments, orders and freezes race through different gateways.
 func (s *shard) submitFirmTransaction() {
 	f, amount, payee := s.firm, 1+s.random.Uint64N(firmDailyLimit/4), drawElement(s.random, s.shards...).firm.address
-	switch kind := s.random.IntN(12); {
+	switch kind := s.random.IntN(14); {
 	case f.orderCount == 0:
-		settings := protocol.QuorumSettings{Quorum: protocol.Union{Threshold: 2}, OperatingKey: f.key.PublicKey(),
-			DailyLimit: firmDailyLimit}
-		for _, officer := range f.officers {
-			settings.Quorum.Keys = append(settings.Quorum.Keys, officer.PublicKey())
-		}
-		s.submitOrder(protocol.NewSetQuorumOperation(settings), f.address, f.firstKey)
+		s.submitOrder(f.buildQuorumOperation(), f.address, f.firstKey)
 	case kind == 0 || f.issued == 0:
 		f.approved[s.submitAs(&f.submitter, s.approveAction(protocol.ActionIssue, 20*amount), f.submitter.address)] = 20 * amount
 	case kind == 1:
@@ -61,9 +59,21 @@ func (s *shard) submitFirmTransaction() {
 		s.submitOrder(s.approveAction(protocol.ActionRedeem, amount), f.address, f.officers[:2]...)
 	case kind == 5:
 		s.submitOrder(protocol.Operation{Amount: 10 * amount}, payee, f.officers[s.random.IntN(3):]...)
+	case kind == 6: // It must keep what the day has spent.
+		s.submitOrder(f.buildQuorumOperation(), f.address, f.officers[:2]...)
+	case kind == 7: // It would remove the quorum, so it must be skipped.
+		s.submitAs(&f.account, protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: f.key.PublicKey()}), f.address)
 	default:
 		s.submitAs(&f.account, protocol.Operation{Amount: amount}, payee)
 	}
+}
+
+func (f *firm) buildQuorumOperation() protocol.Operation {
+	settings := protocol.QuorumSettings{Quorum: protocol.Union{Threshold: 2}, OperatingKey: f.key.PublicKey(), DailyLimit: firmDailyLimit}
+	for _, officer := range f.officers {
+		settings.Quorum.Keys = append(settings.Quorum.Keys, officer.PublicKey())
+	}
+	return protocol.NewSetQuorumOperation(settings)
 }
 
 func (s *shard) submitAs(sender *account, operation protocol.Operation, recipient protocol.Address) protocol.Hash {
@@ -135,6 +145,9 @@ func (s *shard) applyFirmReceipt(receipt *protocol.Receipt) bool {
 		s.checkFact(TagExactlyOnce, receipt.Nonce == protocol.OrderNonceBase+f.orderCount,
 			"order %d of the firm of shard %d has the nonce %d", f.orderCount, s.id, receipt.Nonce)
 	default:
+		s.checkFact(TagExactlyOnce, receipt.Operation == protocol.KindTransfer,
+			"the operating key of shard %d has executed an operation of kind %d", s.id, receipt.Operation)
+		f.startDay(receipt.Time)
 		exceedsLimit := f.spent+receipt.Fee+receipt.Amount > firmDailyLimit
 		f.spent += uint64(-change)
 		s.checkFact(TagExactlyOnce, f.spent <= firmDailyLimit && exceedsLimit == (receipt.Reason == protocol.ReasonDailyLimit),
@@ -147,6 +160,13 @@ func (s *shard) applyFirmReceipt(receipt *protocol.Receipt) bool {
 		f.redeemed += receipt.Amount
 	}
 	return true
+}
+
+// startDay resets what the operating key has spent, if blockTime is on a later day.
+func (f *firm) startDay(blockTime protocol.Timestamp) {
+	if day := blockTime.Time().Truncate(24 * time.Hour); !day.Equal(f.spentOn) {
+		f.spentOn, f.spent = day, 0
+	}
 }
 
 // consumeAmount requires amounts to hold the amount of receipt under its ID, and removes it.
@@ -168,5 +188,11 @@ func (s *shard) checkFirmState(h *host, state *ledger.State) {
 		s.checkFact(TagExactlyOnce, head.Registry.Issued == expected.issued && head.Registry.Redeemed == expected.redeemed &&
 			account.Balance == expected.balance, "%s has issued %d, redeemed %d and the firm's balance %d, expected %d, %d and %d",
 			h, head.Registry.Issued, head.Registry.Redeemed, account.Balance, expected.issued, expected.redeemed, expected.balance)
+		if blockTime := head.Header.Time; account.Controls.HasQuorum() {
+			expected.startDay(blockTime)
+			allowance := account.Controls.ComputeAllowance(blockTime)
+			s.checkFact(TagExactlyOnce, allowance == firmDailyLimit-expected.spent,
+				"%s allows the operating key %d more, expected %d", h, allowance, firmDailyLimit-expected.spent)
+		}
 	}
 }

@@ -34,6 +34,10 @@ var mutations = []mutation{
 	},
 	{"no fence", TagFinality, "internal/core/consensus/recovery.go", "GetFirstView(GetTerm(probedView)+fenceTerms)-1", "0"},
 	{"fence one term too low", TagFinality, "internal/core/consensus/recovery.go", "const fenceTerms = 2", "const fenceTerms = 1"},
+	{
+		"finalization at the probed view lifts the fence", TagFinality, "internal/core/consensus/recovery.go",
+		"e.epoch.finalizedView > recovery.probedView", "e.epoch.finalizedView >= recovery.probedView",
+	},
 	{"no lock", TagFinality, "internal/core/consensus/terms.go", "s.isUnfinalizedInTerm(s.lockedView, GetTerm(view))", "false"},
 	{"no fsync of the vote log", TagFinality, "internal/core/consensus/votelog_write.go", "w.config.Log.Sync()", "nil"},
 	{
@@ -109,6 +113,17 @@ var mutations = []mutation{
 	},
 	{"frozen account pays", TagExactlyOnce, "internal/core/ledger/controls.go", "return ErrFrozen", "return nil"},
 	{"limit ignores amounts", TagExactlyOnce, "internal/core/ledger/controls.go", "controls.RecordSpending(blockTime, amount)", ""},
+	{
+		"operating key replaces itself", TagExactlyOnce, "internal/core/ledger/controls.go",
+		"case kind == protocol.KindSetAccountKeys, kind", "case kind",
+	},
+	{
+		"change of keys resets the day's count", TagExactlyOnce, "internal/core/ledger/controls.go",
+		"controls.Quorum, controls.DailyLimit = settings.Quorum, settings.DailyLimit",
+		"controls.Quorum, controls.DailyLimit, controls.Spent = settings.Quorum, settings.DailyLimit, 0",
+	},
+	{"allowance ignores a new day", TagExactlyOnce, "protocol/controls.go", "if computeDay(blockTime) != s.Day {", "if false {"},
+	{"spending carries into a new day", TagExactlyOnce, "protocol/controls.go", "s.Day, s.Spent = day, 0", "s.Day = day"},
 	{"order replayed", TagExactlyOnce, "internal/core/ledger/controls.go", "order.Nonce != controls.OrderCount+1", "false"},
 	{"wallet ignores its checkpoint", TagLightClient, "lightclient/balance.go", "case checkpoint.Height == 0:", "case true:"},
 	{

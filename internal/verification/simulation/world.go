@@ -20,7 +20,8 @@ const (
 	convergenceTimeout = 20 * time.Second
 )
 
-var startTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
+// startTime lets every run pass midnight, when daily limits start anew.
+var startTime = time.Date(2026, time.December, 31, 23, 59, 57, 0, time.UTC)
 
 // world is one run.
 type world struct {
