@@ -218,6 +218,8 @@ A longer wait for a request that is still held would also lengthen the delay tha
 
 ## What remains
 
+[LIV-1](bugs/liv-1-phones-after-a-stall.md) later traced the phones, and replaces the first four items.
+
 - After a stall that lasts past the end of its epoch, all waiting phones ask witnesses at once, and overload the gateways.
 - If a gateway needs more than about 6 s for its backlog, proofs expire meanwhile, and those phones hedge.
 - The scenario violated `LIVENESS` in every run. Whether it holds on a machine with steady memory is unknown.

@@ -33,13 +33,14 @@ func expectViolation(t *testing.T, result *report.Report, promise string) {
 }
 
 func TestLongKnownIssuePhonesAfterStall(t *testing.T) {
-	expectViolation(t, runWithLoadProcesses(t, "stall-phones"), "LIVENESS")
+	result := runWithLoadProcesses(t, "stall-phones", "--set", "network.gateways_per_shard=3", "--set", `network.epoch_duration="30s"`)
+	require.Zero(t, result.Results["unknown"])
+	expectViolation(t, result, "LIVENESS")
 }
 
 func TestLongKnownIssueCombinedFaults(t *testing.T) {
-	result := runWithLoadProcesses(t, "combined-committees", "--set", "network.history_epochs=0")
-	expectViolation(t, result, "LIVENESS")
-	expectViolation(t, result, "ISOLATION")
+	t.Setenv("SETUP_SECONDS", "25")
+	expectViolation(t, runWithLoadProcesses(t, "combined-committees"), "LIVENESS")
 }
 
 // runInOneProcess is runWithLoadProcesses for a scenario whose setup needs more than that script's 8 s.

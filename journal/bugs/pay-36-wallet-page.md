@@ -15,3 +15,6 @@ An independent test of the fix found that a stale balance still dated a request 
 **Test.** `web/test/delays.js`, and `TestRepeatedCallsShareThePaymentThatTheFirstLeftPending` in `client`.
 
 **A regression.** An independent test found that a repeat followed a signing that had expired or was below the fee. Only two gateways' refusals end one, so with one running gateway the key hung. A repeat now signs again in both cases (`TestRepeatReplacesASigningThatOnlyOneGatewayCanRefuse`).
+
+**Hedges without a stall proof.** An independent test of the clients found that under a wrong clock, five pending payments kept 40 requests open in a stall. A browser reports no stages, so no attempt ever became overdue.
+There an attempt now counts as sent from its start (`TestPlatformWithoutStagesKeepsOnlyItsOldestAndNewestOverdueAttempt`). The browser script was not run again.
