@@ -8,3 +8,4 @@
 - **Tests:** `TestEveryStatementOfUnitIsChecked`.
 - **After an independent test of the fix:** only a few forms of title were read. Now every word of every row without an address is checked, for codes, signs, names, minor units and scales.
   Codes that are also words, such as `ALL`, still need their context. Unknown text under a heading for currency is refused.
+- **Failed attempt:** an exception for names such as `Sterling Logistics` also let `Mio Euro` be paid. Such a name is refused, and the error has the word and the flag.

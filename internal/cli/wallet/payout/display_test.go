@@ -232,7 +232,8 @@ func TestEveryStatementOfUnitIsChecked(t *testing.T) {
 		"Recipient;Amount;Invoice currency\n@;1;Swiss francs\n":                                            foreign,
 		"Recipient;Amount;Invoice currency\n@;1;Danish kroner\n":                                           "error: is unknown",
 		"ADP export for ALL staff, by Ron, in cents\nRecipient;Amount\n@;1\nTotal (€);1\nPaid in euros;\n": "1",
-		"Sterling Logistics\nApproved by Yuan Li\nRecipient;Amount\n@;1\n":                                 "1",
+		"Currency:;Sterling;Date:\nRecipient;Amount\n@;1\n":                                                foreign,
+		"Beträge in Mio Euro\nRecipient;Amount\n@;1\n":                                                     "error: can scale the amounts",
 		"Sterling payroll\nRecipient;Amount\n@;1\n":                                                        foreign,
 		"Recipient;Amount;Team\n@;1;PHP\n@;5;Sales\n":                                                      "6",
 	} {

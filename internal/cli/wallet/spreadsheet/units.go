@@ -34,8 +34,6 @@ var (
 	}
 	// ambiguousCodes are also words, names or abbreviations. In a note they count only as a whole cell, or by titleCurrencyPattern.
 	ambiguousCodes = strings.Fields("ALL AMD ANG BAM BOB CUP GEL MAD MOP PEN PHP RON SOS TOP TRY")
-	// properNamePattern matches the names of people and firms that start with the name of a unit.
-	properNamePattern = regexp.MustCompile(`\b(Sterling|Yuan|Mio) \p{Lu}\p{Ll}`)
 	// absentValuePattern matches a cell that states no currency.
 	absentValuePattern = regexp.MustCompile(`(?i)\d|^(\PL*|n/?\.?a\.?|none|no|yes|same)$`)
 )
@@ -92,7 +90,7 @@ func (c *AmountColumn) checkHeading(heading string, checksDisplay bool) error {
 
 // checkNote fails if cells, which are a title, a note or a total, name a foreign currency or another unit than that of the format.
 func (c *AmountColumn) checkNote(cells []string) error {
-	text := properNamePattern.ReplaceAllString(strings.Join(cells, " "), "name")
+	text := strings.Join(cells, " ")
 	var names []string
 	for _, match := range titleCurrencyPattern.FindAllStringSubmatch(text, -1) {
 		names = append(names, match[1]+match[2])
