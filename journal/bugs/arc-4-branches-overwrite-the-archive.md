@@ -14,10 +14,9 @@ report receipts as missing.
 
 **Cost.** A start reads one header hash for each listed name. A node with an empty disk recognizes the archive only as it fetches the header hashes. Version 3 cannot read the new names.
 
-**Second fix.** Version 3 left an abandoned branch's objects in the archive where their heights differed, and reads of those heights then failed. A node now reads the headers of each such object that overlaps another,
-and ignores it if every copy has another branch's.
+**Second fix.** Version 3 left an abandoned branch's objects in the archive until it deleted their heights, and for good where the heights differed. Reads of those heights then failed, or missed receipts.
+A node now reads the headers of each such object that overlaps another, and a gateway also of those whose heights it stores. It ignores one if every copy has another branch's, and uploads its own.
 
-**Left.** An abandoned object of version 3 that overlaps none is replaced only before the deletion of its heights. Until then a gateway that never stored them can miss their receipts. Checking every old name at each start would cost
-three requests for each minute of history.
+**Left.** A new gateway that has listed the archive before that upload keeps the old name until it restarts. Checking every old name at each start would cost three requests for each minute of history.
 
-**Tests.** `TestBranchesShareAnArchiveWithoutReplacingObjects` and `TestOverlappingVersion3ObjectsOfAnotherBranchAreIgnored`.
+**Tests.** `TestBranchesShareAnArchiveWithoutReplacingObjects`, `TestOverlappingVersion3ObjectsOfAnotherBranchAreIgnored` and `TestAbandonedVersion3ObjectsOfStoredHeightsAreSupersededAtOnce`.

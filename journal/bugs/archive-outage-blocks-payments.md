@@ -12,6 +12,6 @@
 
 **Second fix.** The key of another host or of a killed process still needed the archive after a minute. A gateway now keeps its newest keys, up to 1/32 of its budget, although they are archived.
 
-**Left.** An older key that a host lacks still needs the archive. No complete fix exists: paying without the key could pay twice, and the keys of all time exceed any budget.
+**Left.** An older key that a host lacks still needs the archive. No complete fix exists: paying without the key could pay twice, and the keys of all time exceed any budget. `TestKnownIssueOldKeysNeedTheArchive` shows it.
 
 **Tests.** `TestHostNeedsNoGatewayForTheKeyOfItsOwnLastPayment` and `TestNewestKeysStayBesideAColdStoreWhileThereIsRoom`.

@@ -2,33 +2,37 @@ package coldstore
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/chain"
 )
 
-// The names of format version 3 have no branch. That version replaced an abandoned branch's object if its heights were the same, and
-// otherwise left it beside those of its own branch. So only a segment that overlaps another needs a check.
+// The names of format version 3 have no branch. That version replaced an abandoned branch's object before it deleted the same heights,
+// and otherwise left it beside those of its own branch. So only a segment that overlaps another, or that is still stored, needs a check.
 
-// overlapCheck is the progress of the series of blocks through the overlapping segments.
-type overlapCheck struct {
-	ownSegments map[segment]bool
-	retryAt     time.Time
+// maxBranchChecks bounds the segments of one step, which delays an upload.
+const maxBranchChecks = 8
+
+// branchCheck is the progress of the series of blocks through the doubtful segments.
+type branchCheck struct {
+	checkedSegments map[segment]bool
+	retryAt         time.Time
 }
 
-// listOverlappingVersion3 returns the segments without a name of this branch that overlap another.
-func (c *catalog) listOverlappingVersion3() (overlapping []listedSegment) {
+// listDoubtful returns the segments without a name of this branch that overlap another, or that end above storedHeight.
+func (c *catalog) listDoubtful(storedHeight uint64) (doubtful []listedSegment) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	var earlierEnd uint64
 	for index, heights := range c.segments {
 		hasOverlap := heights.Begin < earlierEnd || (index+1 < len(c.segments) && c.segments[index+1].Begin < heights.End)
-		if earlierEnd = max(earlierEnd, heights.End); hasOverlap && c.listings[index].branchCopies == 0 {
-			overlapping = append(overlapping, listedSegment{heights, c.listings[index].version3Copies})
+		if earlierEnd = max(earlierEnd, heights.End); (hasOverlap || heights.End > storedHeight) && c.listings[index].branchCopies == 0 {
+			doubtful = append(doubtful, listedSegment{heights, c.listings[index].version3Copies})
 		}
 	}
-	return overlapping
+	return doubtful
 }
 
 // removeAbandoned drops the name of format version 3 of heights, also from later listings.
@@ -45,26 +49,33 @@ func (c *catalog) removeAbandoned(heights segment) {
 	}
 }
 
-// checkOverlaps removes the overlapping segments whose headers are of another branch in every copy that lists them.
-func (s *series) checkOverlaps(now time.Time) {
-	check := &s.overlaps
+// checkBranches removes the doubtful segments whose headers are of another branch in every copy that lists them. A gateway that stores
+// their heights then uploads its own.
+func (s *series) checkBranches(now time.Time) (hasProgressed bool) {
+	check, source, storedHeight := &s.branchCheck, s.config.Chain, uint64(math.MaxUint64)
 	if now.Before(check.retryAt) || !s.hasListedReleased() {
-		return
+		return false
+	} else if s.config.Receipts != nil {
+		storedHeight = source.FindStoredHeight(s.releasedHeight.Load())
 	}
-	check.retryAt = now.Add(scrubRetryInterval)
-	for _, listed := range s.catalog.listOverlappingVersion3() {
-		if check.ownSegments[listed.segment] || !s.config.Chain.HasHeaderHash(listed.End-1) {
-			continue
-		}
+	doubtful := slices.DeleteFunc(s.catalog.listDoubtful(storedHeight), func(listed listedSegment) bool {
+		return check.checkedSegments[listed.segment] || !source.HasHeaderHash(listed.End-1)
+	})
+	for _, listed := range doubtful[:min(len(doubtful), maxBranchChecks)] {
 		conflicting, err := s.findConflictingCopies(listed)
 		if conflicting == listed.copies {
 			s.archive.blocks.removeAbandoned(listed.segment)
 			s.archive.receipts.removeAbandoned(listed.segment)
-		} else if check.ownSegments[listed.segment] = err == nil; err != nil {
+		} else if err != nil && !needsUpload(err) { // A release or a read repairs damage.
 			check.retryAt = now.Add(scrubInterval)
-			return
+			return false
 		}
+		check.checkedSegments[listed.segment] = true
 	}
+	if len(doubtful) == 0 {
+		check.retryAt = now.Add(scrubRetryInterval)
+	}
+	return len(doubtful) > 0
 }
 
 // findConflictingCopies returns nil as soon as a copy has the headers of this branch.

@@ -71,7 +71,7 @@ func (a *Archive) NewArchiver(config ArchiverConfig) *Archiver {
 
 func (a *Archiver) addSeries(names *catalog, build func(segment) ([][]byte, error), verify func(segment, *object) error) {
 	added := &series{Archiver: a, catalog: names, buildFrames: build, verifyObject: verify}
-	added.overlaps.ownSegments = map[segment]bool{}
+	added.branchCheck.checkedSegments = map[segment]bool{}
 	added.digests, _ = lru.New[segment, protocol.Hash](cachedDigestCount) // Fails only for a size below 1.
 	added.releasedHeight.Store(a.config.Chain.GetFirstHeight())
 	added.findExpectedHeight() // Before any release.

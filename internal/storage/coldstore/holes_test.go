@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -72,4 +73,18 @@ func TestAbsentCopyDoesNotRepeatTheListingOfTheOthers(t *testing.T) {
 	healthy.listCount.Store(0)
 	require.Error(t, f.runArchiver())
 	require.Zero(t, healthy.listCount.Load())
+}
+
+// A gateway at its budget takes no blocks, so a delay in block time would never end.
+func TestNodeAtItsBudgetUploadsWithoutADelay(t *testing.T) {
+	f, _, _ := newDirectoryFixture(t)
+	isReached, config := false, &f.archiver.config
+	config.UploadDelay, config.StandbyDelay, config.IsBudgetReached = time.Hour, time.Hour, func() bool { return isReached }
+	for _, next := range f.archiver.series {
+		next.isStandby = true
+	}
+	require.NoError(t, f.runArchiver())
+	require.EqualValues(t, 1, f.archiver.GetStatus().ArchivedHeight)
+	isReached = true
+	f.requireRelease()
 }

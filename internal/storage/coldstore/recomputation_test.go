@@ -41,13 +41,13 @@ func TestReceiptsThatEveryCopyHasLostAreRecomputed(t *testing.T) {
 	}
 }
 
-func TestOverlappingVersion3ObjectsOfAnotherBranchAreIgnored(t *testing.T) {
-	f, first, second := newDirectoryFixture(t)
-	f.requireRelease()
+// addAbandonedVersion3Objects writes the objects of another branch, with a block every blockInterval, under the names of format version 3.
+func (f *fixture) addAbandonedVersion3Objects(blockInterval time.Duration, stores ...*faultyStore) {
+	t := f.t
 	reference := ledgertest.NewNetwork(ledgertest.Options{}).NewChain(t, 0)
 	for height := range tipHeight {
 		sent := reference.SignTransfer(reference.GetAccount(1), reference.GetAccount(2).Address, 7)
-		blockTime := reference.Network.Genesis.Time.Add(time.Duration(height+1) * 700 * time.Millisecond)
+		blockTime := reference.Network.Genesis.Time.Add(time.Duration(height+1) * blockInterval)
 		reference.AppendBlockAt(blockTime, protocol.Body{Transactions: []*protocol.Transaction{sent}})
 	}
 	config, source := f.archive.config, newStore(t)
@@ -57,13 +57,30 @@ func TestOverlappingVersion3ObjectsOfAnotherBranchAreIgnored(t *testing.T) {
 	for _, names := range []*catalog{other.archive.blocks, other.archive.receipts} {
 		for _, heights := range names.segments {
 			_, data := readObjectFile(t, source, names.getName(heights))
-			for _, store := range []*faultyStore{first, second} {
+			for _, store := range stores {
 				require.NoError(t, store.Put(t.Context(), names.formatName(claim{segment: heights}), data))
 			}
 		}
 	}
+}
+
+func TestOverlappingVersion3ObjectsOfAnotherBranchAreIgnored(t *testing.T) {
+	f, first, second := newDirectoryFixture(t)
+	f.requireRelease()
+	f.addAbandonedVersion3Objects(700*time.Millisecond, first, second)
 	f.restartNode()
 	f.requireRelease()
 	f.requireArchivedHistory()
-	require.Empty(t, f.archive.receipts.listOverlappingVersion3())
+	require.Empty(t, f.archive.receipts.listDoubtful(archivedEnd))
+}
+
+func TestAbandonedVersion3ObjectsOfStoredHeightsAreSupersededAtOnce(t *testing.T) {
+	f, first, second := newDirectoryFixture(t)
+	f.addAbandonedVersion3Objects(time.Second, first, second)
+	f.uploadWithoutRelease()
+	for range 2 {
+		f.requireArchivedHistory()
+		f.restartNode()
+		f.uploadWithoutRelease()
+	}
 }

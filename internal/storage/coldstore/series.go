@@ -48,7 +48,7 @@ type series struct {
 	uploadErr      error
 	completions    [maxCopies]completion // By index of Config.Copies.
 	coverage       coverage
-	overlaps       overlapCheck
+	branchCheck    branchCheck
 	listedCopies   copySet // They have been listed from the genesis.
 	// Neither the node nor the archive has skippedHeights. No copy of the next segment to release has been valid from unverifiedSince on.
 	skippedHeights  store.RangeSet
@@ -82,9 +82,8 @@ func (s *series) runStep(now time.Time) (hasProgressed bool, err error) {
 		listed, listErr = s.archive.listCopies(s.catalog, 1, ^s.listedCopies)
 		s.listedCopies, s.isListed = s.listedCopies|listed, listErr == nil
 	}
-	if s.catalog.addClaims(); s.catalog == s.archive.blocks {
-		s.checkOverlaps(now)
-	}
+	s.catalog.addClaims()
+	isChecked := s.catalog == s.archive.blocks && s.checkBranches(now)
 	s.applyRemovals()
 	isUploaded, uploadErr := s.uploadNext(now)
 	isReleased, releaseErr := s.releaseNext(now)
@@ -104,7 +103,7 @@ func (s *series) runStep(now time.Time) (hasProgressed bool, err error) {
 		s.uploadErr = uploadErr
 	}
 	s.lastErr.Store(new(errors.Join(cmp.Or(err, s.updateCoverage(now), s.uploadErr, s.getScrubError()), recomputeErr)))
-	return isUploaded || isReleased || isCompleted || isVerified || isRecomputed, err
+	return isChecked || isUploaded || isReleased || isCompleted || isVerified || isRecomputed, err
 }
 
 func (s *series) setPending(isPending bool) {
@@ -153,11 +152,12 @@ func (s *series) findSegmentEnd(begin uint64) (isDue bool, err error) {
 		open.firstTime, open.lastTime = cmp.Or(open.firstTime, header.Time), header.Time
 		open.End, open.receiptCount = open.End+1, open.receiptCount+header.Receipts.Size
 	}
-	return s.isOpenSegmentOlderThan(s.config.UploadDelay), nil
+	return s.isDelayOver(s.config.UploadDelay), nil
 }
 
-func (s *series) isOpenSegmentOlderThan(age time.Duration) bool {
-	return s.open.lastTime.Add(age) <= s.config.Chain.GetCommitted().Header.Time
+// isDelayOver reports whether the open segment has waited for delay in block time. That stands still for a gateway without room.
+func (s *series) isDelayOver(delay time.Duration) bool {
+	return s.open.lastTime.Add(delay) <= s.config.Chain.GetCommitted().Header.Time || s.isBudgetReached()
 }
 
 // uploadNext stores the first segment that the copies lack, once it is complete.
@@ -172,7 +172,7 @@ func (s *series) uploadNext(now time.Time) (hasProgressed bool, err error) {
 		s.isStandby = true
 		return true, nil
 	}
-	if err == nil && s.isStandby && !s.isOpenSegmentOlderThan(s.config.UploadDelay+s.config.StandbyDelay) {
+	if err == nil && s.isStandby && !s.isDelayOver(s.config.UploadDelay+s.config.StandbyDelay) {
 		return false, listErr
 	}
 	s.hasTriedUpload = true
