@@ -10,6 +10,8 @@
 
 **Cost.** Several such nodes can build the same object.
 
-**Left.** A budget must hold one whole segment, which the minimum of 128 MiB is for. The testing setting that allows a smaller one does not ensure that.
+**Left.** With the fix, both gateways of that run stalled at height 261 with 60 MiB: the open segment alone had filled their budget, and ends only with further blocks. That is probably the lead. The minimum of 128 MiB did not
+stall in 14 kills, but a large state can leave as little room. The operator must then raise the budget. Ending the segment early was not attempted for lack of time to test it: all nodes must then agree on the new bounds
+for blocks and for receipts, or every later lookup has to download the blocks of its segment. `TestKnownIssueOpenSegmentFillsTheBudget` shows it.
 
 **Test.** `TestNodeAtItsBudgetUploadsWithoutADelay`.
