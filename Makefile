@@ -18,9 +18,10 @@ test:
 	go test -short -vet=off -timeout 30m $$(go list ./... | grep -v '/cmd/nalora-bench$$')
 	go test -short -vet=off -timeout 30m ./cmd/nalora-bench
 
-# The simulator's tests, with the long sweeps that -short leaves out.
+# The simulator's tests, with the long sweeps that -short leaves out, and the recovery model's exhaustive searches.
 test-sweeps:
 	go test -timeout 30m ./internal/verification/simulation
+	go test -timeout 30m -run NoReachableState ./internal/core/consensus/recoverymodel -states 22000000
 
 # The tests that run a browser, Node.js or another program have the build tag `external`, and names that begin with TestExternal.
 test-external: web/node_modules

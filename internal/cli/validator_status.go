@@ -99,7 +99,7 @@ func formatStatus(status *validator.Status) string {
 	addLine("Epoch", "%d, ends at %s", status.Epoch, status.EpochEndsAt.Format(time.RFC3339))
 	addLine("Newest block", "height %d, %s ago", status.Height, formatAge(status.BlockTime))
 	if record := status.Registration; record != nil {
-		addLine("Stake", "%s of %s, and %s from the next epoch; %s locked",
+		addLine("Stake", "%s of %s, and %s once a boundary applies its changes; %s locked",
 			formatStake(record.Stake), formatStake(status.TotalStake),
 			formatStake(record.ComputeTargetStake()), formatStake(record.SumLocked()))
 	} else {

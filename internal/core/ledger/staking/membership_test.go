@@ -77,6 +77,13 @@ func TestExitWaitsForASuccessorThatIsOnlyAdmitted(t *testing.T) {
 	require.Equal(t, map[int]uint64{1: 10, 2: 10, 3: 10, 4: 10, 5: 10, 6: 10, 7: 8}, f.closeEpoch(0, 1, 2, 3, 4, 5, 6, 7))
 }
 
+func TestAdmittedValidatorHoldsBackNoDecrease(t *testing.T) {
+	f := newFixture(t, 10, 10, 10, 10, 10)
+	f.applyOperation(f.approveAdmission(7))
+	f.applyOperation(protocol.NewUnbondOperation(f.getNodeKey(0), 1))
+	require.EqualValues(t, 9, f.closeEpoch(0, 1, 2, 3, 4)[0])
+}
+
 func TestUnreadyIncreaseHoldsBackNoExit(t *testing.T) {
 	f := newFixture(t, 10, 10, 10, 10, 10, 10, 10)
 	f.applyOperation(protocol.NewBondOperation(f.getNodeKey(1), 10))

@@ -70,7 +70,13 @@ func (f *fixture) checkBoundary(t *rapid.T) {
 			intendedStake -= validator.ComputeTargetStake() - min(validator.Stake, validator.ComputeTargetStake())
 		}
 	}
-	require.GreaterOrEqual(t, f.getDocument().SumStake(), min(currentStake, intendedStake), "an exit preceded its successor")
+	var decreasedStake uint64 // A member that stays has no successor.
+	for _, validator := range previous.Validators {
+		if stake := stakes[int(validator.ID)]; stake > 0 && stake < validator.Stake {
+			decreasedStake += validator.Stake - stake
+		}
+	}
+	require.GreaterOrEqual(t, f.getDocument().SumStake()+decreasedStake, min(currentStake, intendedStake), "an exit preceded its successor")
 	require.Contains(t, []uint64{0, f.getDocument().SumStake()}, survivorStake, "an ejected validator stayed")
 	if hasDecrease {
 		require.Greater(t, 3*readyStake, 2*f.getDocument().SumStake())

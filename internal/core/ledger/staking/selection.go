@@ -14,7 +14,7 @@ type selection struct {
 	validators []protocol.Validator
 	isDeferred []bool // The validator's join or increase would give it 1/3 of the stake or more.
 	stakes     []uint64
-	// awaitsSuccessors makes exits and decreases respect computeMinimumTotal.
+	// awaitsSuccessors makes exits respect computeMinimumTotal.
 	awaitsSuccessors bool
 }
 
@@ -104,14 +104,14 @@ func (s *selection) computeMinimumTotal() uint64 {
 	return min(currentTotal, intendedTotal)
 }
 
-// applyDecreases applies exits and decreases while ready members keep a quorum and the committee its minimum total. Those
+// applyDecreases applies exits and decreases while ready members keep a quorum, and exits only down to the minimum total. Those
 // of unready members only raise the ready share, so they go first. While the shard has a candidate, a ready member
 // also stays if its exit would let one member stall the shard: it waits for its replacement.
 func (s *selection) applyDecreases() {
 	previousStakes, minimumTotal := slices.Clone(s.stakes), s.computeMinimumTotal()
 	canDecrease := func(index int) bool {
 		stake, target := s.stakes[index], s.validators[index].ComputeTargetStake()
-		return target < stake && sumStakes(s.stakes)-(stake-target) >= minimumTotal
+		return target < stake && (target > 0 || sumStakes(s.stakes)-stake >= minimumTotal)
 	}
 	for index := range s.validators {
 		if s.validators[index].ReadyVersion == 0 && canDecrease(index) {
