@@ -3,6 +3,7 @@ package lightclient_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -81,4 +82,16 @@ func TestForkInAnyPageIsRefutedAfterEarlierPagesWereSkipped(t *testing.T) {
 			f.requireNothingTrusted(t, f.verifyTip(t, newGateways(0, fork, honest, faulty, faulty)))
 		})
 	}
+}
+
+func TestWalletWakesWhileThreeOfSixGatewaysAreSilent(t *testing.T) {
+	runAfterSleep(t, func(t *testing.T, f *fixture) {
+		gateways := slices.Concat(
+			askInOrder(newGateways(0, f.shards[0], newSilentProvider(), newSilentProvider())),
+			askInOrder(newGateways(1, newSilentProvider(), f.shards[0], f.shards[0])))
+		startedAt := time.Now()
+		_, err := f.newClient(t, gateways).GetBalance(t.Context(), f.newToken(f.owner))
+		require.NoError(t, err)
+		require.Less(t, time.Since(startedAt), 10*time.Second)
+	})
 }

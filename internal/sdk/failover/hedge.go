@@ -36,8 +36,8 @@ type response[T any] struct {
 }
 
 // Gather asks as few endpoints as it can until RequiredCount responses are accepted. Otherwise it
-// returns the errors of all endpoints. A hedge waits at least as long as Gather has run, so the hedges
-// against endpoints that are all slow grow only with the logarithm of their delay.
+// returns the errors of all endpoints. A hedge waits at least as long as Gather has run since a hedge last succeeded, so
+// the hedges against endpoints that are all slow grow only with the logarithm of their delay.
 func (p Plan[E, T]) Gather(ctx context.Context) error {
 	var requests sync.WaitGroup
 	if p.ShouldDrain {
@@ -77,6 +77,9 @@ func (p Plan[E, T]) Gather(ctx context.Context) error {
 				continue
 			}
 			acceptedCount++
+			if received.index >= p.RequiredCount { // A hedge has succeeded, so not all endpoints are slow.
+				startedAt = time.Now()
+			}
 			if acceptedCount == p.RequiredCount && hedgeCount > 0 {
 				p.recordOvertaken(hasResponded[:received.index])
 			}
