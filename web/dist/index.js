@@ -864,7 +864,7 @@ var NaloraError = class extends Error {
 var callbackName = "naloraModuleStarted";
 var stallTimeoutMs = 3e4;
 async function openCompressedModule() {
-  const url = new URL("./nalora-d8db4953604c8ef6.wasm.xz", import.meta.url);
+  const url = new URL("./nalora-33db952b48d4c0d6.wasm.xz", import.meta.url);
   if (url.protocol === "file:") {
     const specifier = "node:fs/promises";
     const { readFile } = await import(

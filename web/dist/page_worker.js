@@ -1,5 +1,5 @@
 "use strict";
-var define_ASSET_PATHS_default = ["dist/nalora-d8db4953604c8ef6.wasm.xz", "dist/page-EBF4GZD3.js", "dist/page-QAIG3KJT.css"];
+var define_ASSET_PATHS_default = ["dist/nalora-33db952b48d4c0d6.wasm.xz", "dist/page-KT26QCUW.js", "dist/page-QAIG3KJT.css"];
 const documentTimeoutMs = 4e3;
 const cachePrefix = "nalora-wallet ";
 const cacheName = cachePrefix + define_ASSET_PATHS_default.join(" ");
