@@ -1,7 +1,11 @@
 package cli
 
 import (
+	"crypto/rand"
 	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"text/tabwriter"
@@ -39,6 +43,8 @@ func newAuditCommand() *cobra.Command {
 }
 
 func runAudit(command *cobra.Command, trusted *protocol.Genesis, paths []string) error {
+	scratchDirectory := filepath.Join(os.TempDir(), "nalora-audit-"+rand.Text())
+	defer os.RemoveAll(scratchDirectory) // It exists only if a state has exceeded the memory limit.
 	var configs []chain.Config
 	for _, path := range paths {
 		settings, err := config.Load(path)
@@ -53,6 +59,7 @@ func runAudit(command *cobra.Command, trusted *protocol.Genesis, paths []string)
 			return fmt.Errorf("%s: %w: the node belongs to %s, and --network names %s", path, protocol.ErrWrongNetwork, id, expected)
 		}
 		chainConfig := node.NewChainConfig(settings, trusted)
+		chainConfig.ScratchDirectory = filepath.Join(scratchDirectory, strconv.Itoa(int(settings.Shard)))
 		if archive, err := node.OpenArchive(command.Context(), settings, trusted); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		} else if archive != nil {

@@ -3,6 +3,7 @@ package node
 import (
 	"math"
 	"runtime/debug"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +32,7 @@ func readMemoryLimit() uint64 {
 }
 
 // followMemoryLimit keeps memoryLimit and Go's soft limit current. A lower GOMEMLIMIT stays in effect.
-func followMemoryLimit() {
+var followMemoryLimit = sync.OnceFunc(func() {
 	configuredBytes := debug.SetMemoryLimit(-1)
 	updateLimit := func() {
 		if limitBytes := readMemoryLimit(); memoryLimit.Swap(limitBytes) != limitBytes {
@@ -44,4 +45,4 @@ func followMemoryLimit() {
 			updateLimit()
 		}
 	}()
-}
+})

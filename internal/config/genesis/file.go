@@ -19,6 +19,8 @@ const FileName = "genesis.json"
 
 const fileVersion = 1
 
+const addressBytes, allocationBytes = 22, 30
+
 type genesisFile struct {
 	Version int `json:"version"`
 	protocol.Genesis
@@ -61,10 +63,18 @@ func LoadAllocations(path string) (protocol.Allocations, error) {
 	return allocations, nil
 }
 
+// CountAllocations returns the number of allocations in a file by its size, or 0 if LoadAllocations cannot read it.
+func CountAllocations(path string) uint64 {
+	info, err := os.Stat(path)
+	if err != nil {
+		return 0
+	}
+	return uint64(info.Size()) / allocationBytes
+}
+
 // decodeValidAllocations is codec.Decode with one allocation of memory, which the size of data justifies.
 // It returns nil if data is invalid.
 func decodeValidAllocations(data []byte) protocol.Allocations {
-	const addressBytes, allocationBytes = 22, 30
 	count, empty := len(data)/allocationBytes, codec.Encode(new(protocol.Allocations))
 	data, hasPrefix := bytes.CutPrefix(data, binary.AppendUvarint(empty[:len(empty)-1], uint64(count)))
 	if !hasPrefix || count == 0 || len(data) != count*allocationBytes {

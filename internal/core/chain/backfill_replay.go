@@ -31,8 +31,13 @@ type replayer struct {
 	active      replay            // The replay to which state belongs.
 	nextHeights map[uint64]uint64 // The height at which each replay has stopped, by its end.
 	// While a job runs, it owns the next group.
-	state       *ledger.State
+	state       *SecondState
 	unsavedCost int
+}
+
+func (r *replayer) closeState() {
+	r.state.Close()
+	r.state, r.unsavedCost = nil, 0
 }
 
 func (r *replayer) getNextHeight(owed *replay) uint64 {
@@ -119,13 +124,14 @@ func (c *Chain) selectReplay(stored *manifest) (isFound bool) {
 	r := &c.replayer
 	isReady := func(owed replay) bool { return c.canReplay(stored, r.getNextHeight(&owed)) }
 	if !slices.Contains(stored.replays, r.active) {
-		r.state, r.unsavedCost = nil, 0 // It is finished, has expired or has restarted.
+		r.closeState() // It is finished, has expired or has restarted.
 	} else if isReady(r.active) {
 		return true
 	}
 	index := slices.IndexFunc(stored.replays, isReady)
 	if index >= 0 {
-		r.active, r.state, r.unsavedCost = stored.replays[index], nil, 0
+		r.active = stored.replays[index]
+		r.closeState()
 	}
 	return index >= 0
 }
@@ -136,11 +142,17 @@ func (c *Chain) startReplay(now time.Time) {
 		return
 	}
 	id, owed := c.reserveID(), r.active
-	c.runTask(&r.task, "re-execute stored blocks", func() (err error) {
-		if err := c.replayBlocks(stored, owed); err != nil || r.unsavedCost < replayCheckpointCost {
+	c.runTask(&r.task, "re-execute stored blocks", func() error {
+		err := ledger.CatchUnreadableState(func() (err error) {
+			if err := c.replayBlocks(stored, owed); err != nil || r.unsavedCost < replayCheckpointCost {
+				return err
+			}
+			owed.base, err = (&checkpointJob{chain: c, id: id, encoder: r.state.encodeCheckpoint()}).writeAll()
 			return err
+		})
+		if errors.Is(err, ledger.ErrUnreadableState) {
+			r.closeState()
 		}
-		owed.base, err = (&checkpointJob{chain: c, id: id, encoder: r.state.EncodeSnapshot()}).writeAll()
 		return err
 	}, func(err error) {
 		c.releaseID(id)
@@ -165,7 +177,7 @@ func (c *Chain) startReplay(now time.Time) {
 func (c *Chain) replayBlocks(stored *manifest, owed replay) (err error) {
 	r := &c.replayer
 	if r.state == nil {
-		if r.state, err = c.loadCheckpoint(owed.base); err != nil {
+		if r.state, err = c.loadSecondState(owed.base); err != nil {
 			return err
 		}
 	}
@@ -185,6 +197,10 @@ func (c *Chain) replayBlocks(stored *manifest, owed replay) (err error) {
 			return err
 		}
 		r.state.Commit()
+		if err := r.state.LimitMemory(); err != nil {
+			r.closeState()
+			return err
+		}
 		r.unsavedCost += replayBlockCost + len(result.Receipts)
 	}
 	return nil

@@ -16,25 +16,26 @@ const checkpointReadBytes = 8 << 20
 
 // LoadOldestState returns a new copy of the oldest state from which the stored blocks lead to the tip:
 // the genesis state if no block is missing or the archive starts there, and otherwise the checkpoint. It is safe off the loop.
-func (c *Chain) LoadOldestState() (*ledger.State, error) {
+func (c *Chain) LoadOldestState() (*SecondState, error) {
 	stored := c.manifest.Load()
 	if (c.config.Archive != nil && c.ReadArchiveStart(ArchivedBlocks) <= 1) || (stored.firstHeight == 1 && len(stored.gaps) == 0) {
 		return c.LoadGenesisState()
 	}
-	return c.loadCheckpoint(stored.restart.checkpoint)
+	return c.loadSecondState(stored.restart.checkpoint)
 }
 
 // LoadGenesisState returns a new copy of the state at height 0. It is safe off the loop.
-func (c *Chain) LoadGenesisState() (*ledger.State, error) { return c.loadCheckpoint(checkpoint{}) }
+func (c *Chain) LoadGenesisState() (*SecondState, error) { return c.loadSecondState(checkpoint{}) }
 
-// loadCheckpoint returns the state of stored, verified against its header.
-func (c *Chain) loadCheckpoint(stored checkpoint) (*ledger.State, error) {
-	state, _, err := c.loadState(stored)
-	return state, err
-}
-
-// loadState is loadCheckpoint, and also returns the size of the checkpoint without its increments.
+// loadState returns the state of stored with all its accounts in memory, and the size of the checkpoint without its increments.
 func (c *Chain) loadState(stored checkpoint) (state *ledger.State, snapshotBytes uint64, err error) {
+	accountCount := stored.header.Accounts.Size
+	if stored.id == 0 {
+		accountCount = c.config.countAllocations()
+	}
+	if err := c.checkResidentState(accountCount); err != nil {
+		return nil, 0, err
+	}
 	if stored.id == 0 {
 		allocations, err := c.config.LoadAllocations()
 		if err != nil {

@@ -14,6 +14,8 @@ var (
 	ErrConflict = errors.New("block conflicts with the finalized chain")
 	// ErrCheckpointBehind refuses a block until a checkpoint has freed memory. The caller can try again.
 	ErrCheckpointBehind = errors.New("the checkpoint is behind")
+	// ErrMemoryLimit refuses a state that cannot leave accounts on disk, and does not fit in memory.
+	ErrMemoryLimit = errors.New("the memory limit is too low")
 	// ErrClosed is returned to background work that outlives Close.
 	ErrClosed = errors.New("chain is closed")
 )

@@ -91,7 +91,7 @@ func (c *Chain) runTask(running *task, description string, work func() error, do
 			running.nextAt = now.Add(retryInterval)
 		}
 		if err != nil && !errors.Is(err, ErrUnavailable) { // checkRead has reported the damage.
-			if !errors.Is(err, store.ErrDamaged) && running != &c.scrubber.task {
+			if !errors.Is(err, store.ErrDamaged) && !errors.Is(err, ErrMemoryLimit) && running != &c.scrubber.task {
 				c.failedWriteCount.Add(1)
 			}
 			c.config.Logger.Error("cannot "+description, "error", err)

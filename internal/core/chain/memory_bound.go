@@ -18,26 +18,54 @@ const (
 	// Downloads can pin as many records as accounts may be resident, and two of theirs displace one of those accounts.
 	bytesPerResidentAccount = 512
 	bytesPerPinnedRecord    = 1536
+	// Building the genesis state or loading a whole checkpoint takes startMemoryBytes, and bytesPerLoadedAccount for each account.
+	startMemoryBytes      = 128 << 20
+	bytesPerLoadedAccount = 400
 	// minRecordLimit exceeds the records that the largest block modifies.
 	minRecordLimit = 1 << 17
 )
 
-// applyMemoryLimit returns count, or less if Config.GetMemoryLimit does not leave itemBytes for each. It is safe off the loop.
+// applyMemoryLimit returns count, or less if Config.GetMemoryLimit does not leave itemBytes for each in every state. It is safe
+// off the loop.
 func (c *Chain) applyMemoryLimit(count int, itemBytes uint64) int {
 	if c.config.GetMemoryLimit == nil {
 		return count
 	}
-	limitBytes, reservedBytes := c.config.GetMemoryLimit(), reservedMemoryBytes+absentAccountBytes*c.GetCommitted().CountAccounts()
-	return int(min(uint64(count), max(minRecordLimit, (limitBytes-min(limitBytes, reservedBytes))/itemBytes)))
+	limitBytes, stateCount := c.config.GetMemoryLimit(), 1+uint64(c.secondStateCount.Load())
+	reservedBytes := reservedMemoryBytes + stateCount*absentAccountBytes*c.GetCommitted().CountAccounts()
+	return int(min(uint64(count), max(minRecordLimit, (limitBytes-min(limitBytes, reservedBytes))/stateCount/itemBytes)))
 }
 
 func (c *Chain) getResidentLimit() int {
 	return c.applyMemoryLimit(c.config.Limits.ResidentAccounts, bytesPerResidentAccount)
 }
 
-// HasMemoryForSecondState reports whether Config.GetMemoryLimit has room for every account twice. It is safe off the loop.
-func (c *Chain) HasMemoryForSecondState() bool {
-	return c.GetCommitted().CountAccounts() <= uint64(c.applyMemoryLimit(math.MaxInt32, 2*bytesPerResidentAccount))
+// EstimateGenesisBytes returns the memory that the accounts of the genesis state take while it is built.
+func (c *Config) EstimateGenesisBytes() uint64 { return c.countAllocations() * bytesPerLoadedAccount }
+
+func (c *Config) countAllocations() uint64 {
+	if c.CountAllocations == nil {
+		return 0
+	}
+	return c.CountAllocations()
+}
+
+// checkResidentState fails if Config.GetMemoryLimit has no room for a state that holds accountCount accounts in memory. It is safe off
+// the loop.
+func (c *Chain) checkResidentState(accountCount uint64) error {
+	if c.config.GetMemoryLimit == nil || accountCount <= minRecordLimit {
+		return nil
+	}
+	requiredBytes := startMemoryBytes + accountCount*bytesPerLoadedAccount
+	if !c.config.isReadOnly && c.secondStateCount.Load() > 0 {
+		ownCount := min(c.GetCommitted().CountAccounts(), uint64(c.getResidentLimit()))
+		requiredBytes += reservedMemoryBytes - startMemoryBytes + ownCount*bytesPerLoadedAccount
+	}
+	if limitBytes := c.config.GetMemoryLimit(); requiredBytes > limitBytes {
+		return fmt.Errorf("%w: a state of %d accounts without an indexed checkpoint needs a limit of %d MiB, the limit is %d MiB",
+			ErrMemoryLimit, accountCount, requiredBytes>>20+1, limitBytes>>20)
+	}
+	return nil
 }
 
 // MayBeAbsent reports whether crediting address can make a node with any memory limit read from its checkpoint. A new account

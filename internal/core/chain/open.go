@@ -30,6 +30,7 @@ func Open(config Config) (*Chain, error) {
 		return nil, errors.Join(fmt.Errorf("open the chain in %s: %w", config.Directory, err), lock.Close())
 	}
 	c.lock = lock
+	_ = config.FS.RemoveAll(c.config.ScratchDirectory) // If it stays, a second state that meets its files fails and starts again.
 	// While a manifest names a damaged checkpoint, the next start must verify it too.
 	if c.isVerificationRequested() && len(c.damage.state.Load().damaged) == 0 {
 		_ = config.FS.Remove(c.files.getPath(verificationRequestName)) // If it stays, the next start only takes longer.
@@ -49,6 +50,9 @@ func OpenReadOnly(config Config) (*Chain, error) {
 	return c, nil
 }
 
+// ReleaseState frees the state of a read-only chain. State then returns nil.
+func (c *Chain) ReleaseState() { c.state, c.speculative = nil, nil }
+
 // load builds a Chain from the files. It writes nothing.
 func load(config Config) (*Chain, error) {
 	config = config.applyDefaults()
@@ -56,6 +60,9 @@ func load(config Config) (*Chain, error) {
 		config: config, network: config.Genesis.ComputeNetworkID(), files: newFiles(config.FS, config.Directory),
 		pending: map[protocol.Hash]*pendingBlock{}, replayer: replayer{nextHeights: map[uint64]uint64{}},
 		maintenance: maintenance{reservations: map[uint64]store.Position{}, reclaimedHeights: map[uint64]uint64{}},
+	}
+	if !config.isReadOnly {
+		c.config.ScratchDirectory = c.files.getPath(scratchName)
 	}
 	c.damage.state.Store(new(damageState))
 	if err := ledger.CatchUnreadableState(c.recoverChain); err != nil {
@@ -151,11 +158,13 @@ func (c *Chain) checkOrigin(header *protocol.Header) error {
 	return nil
 }
 
+func (c *Chain) getReaderCount() int { return min(maxReaderCount, readersPerCore*c.config.CoreCount) }
+
 // installState makes state, which is at point, the committed state.
 func (c *Chain) installState(state *ledger.State, point *restartPoint) {
 	version := state.Committed()
 	state.SetCoreCount(c.config.CoreCount)
-	state.SetReaderCount(min(maxReaderCount, readersPerCore*c.config.CoreCount))
+	state.SetReaderCount(c.getReaderCount())
 	if c.config.ShouldOmitReceipts {
 		state.OmitReceipts()
 	}

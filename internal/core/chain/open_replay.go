@@ -106,6 +106,9 @@ func (c *Chain) replayFinalization(certified *protocol.CertifiedHeader) (isFinal
 		return false, err
 	}
 	results, err := c.commitPath(path, &certified.Certificate)
+	if err == nil && c.files.accounts == nil { // No checkpoint is written before Open returns.
+		err = c.checkResidentState(c.GetCommitted().CountAccounts())
+	}
 	if c.config.OnReplay != nil {
 		for _, result := range results {
 			c.config.OnReplay(result)

@@ -11,19 +11,21 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-var (
-	errReceiptsNotStored = errors.New("this gateway does not store the receipts")
-	errStateTooLarge     = errors.New("recomputing the lost receipts needs a second state, which exceeds this gateway's memory limit")
-)
+var errReceiptsNotStored = errors.New("this gateway does not store the receipts")
 
 // recomputation executes the archived blocks from the genesis, to write receipts that no copy has. It belongs to the series of receipts.
 type recomputation struct {
 	dueAt time.Time // Zero while nothing is lost.
-	state *ledger.State
+	state *chain.SecondState
 	err   error
 	// receipts holds those of each block of heights that state has executed.
 	heights  segment
 	receipts [][]protocol.Receipt
+}
+
+func (r *recomputation) closeState() {
+	r.state.Close()
+	r.state, r.receipts = nil, nil
 }
 
 // findLostReceipts returns the first segment that is damaged in every copy, or that no copy lists although the node has
@@ -49,13 +51,17 @@ func (s *series) recomputeNext(now time.Time) (hasProgressed bool) {
 	r := &s.recomputation
 	lost, isFound := s.findLostReceipts()
 	if !isFound {
+		r.closeState()
 		*r = recomputation{}
 		return false
 	}
 	if r.dueAt = cmp.Or(r.dueAt, now.Add(holeDelay)); now.Before(r.dueAt) {
 		return false
 	}
-	if r.err = s.executeTowards(lost); r.err == nil && uint64(len(r.receipts)) == lost.End-lost.Begin {
+	if r.err = ledger.CatchUnreadableState(func() error { return s.executeTowards(lost) }); errors.Is(r.err, ledger.ErrUnreadableState) {
+		r.closeState()
+	}
+	if r.err == nil && uint64(len(r.receipts)) == lost.End-lost.Begin {
 		r.err = s.writeRecomputed(now, lost)
 	}
 	if r.err != nil {
@@ -70,13 +76,11 @@ func (s *series) executeTowards(lost segment) (err error) {
 	if r.heights != lost {
 		r.heights, r.receipts = lost, nil
 		if r.state != nil && r.state.Committed().Header.Height >= lost.Begin {
-			r.state = nil
+			r.closeState()
 		}
 	}
 	if r.state == nil {
-		if !source.HasMemoryForSecondState() {
-			return errStateTooLarge
-		} else if r.state, err = source.LoadGenesisState(); err != nil {
+		if r.state, err = source.LoadGenesisState(); err != nil {
 			return err
 		}
 	}
@@ -90,6 +94,10 @@ func (s *series) executeTowards(lost segment) (err error) {
 		}
 		if r.state.Commit(); block.Header.Height >= lost.Begin {
 			r.receipts = append(r.receipts, result.Receipts)
+		}
+		if err := r.state.LimitMemory(); err != nil {
+			r.closeState()
+			return err
 		}
 	}
 	if len(blocks) == 0 && begin < lost.End {

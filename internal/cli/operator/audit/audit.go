@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -25,6 +26,9 @@ var ErrViolation = errors.New("audit failed")
 var errOvertaken = errors.New("the running node has deleted blocks before the audit could execute them; audit a copy of its directory")
 
 const maxAttempts = 3
+
+// minShardBytes is the memory that the audit of a shard should have besides its genesis state.
+const minShardBytes = 1 << 30
 
 // Report is the result of an audit that passed. Held + InFlight - CreditedLater + NetExported equals Supply.
 type Report struct {
@@ -99,11 +103,15 @@ func verifyChainsOnce(
 			}
 		}
 	}()
+	concurrency := divideMemoryLimit(configs)
 	var opening errgroup.Group
+	opening.SetLimit(concurrency)
 	for index, config := range configs {
-		opening.Go(func() (err error) {
-			auditors[index], err = openShard(config)
-			return err
+		opening.Go(func() error {
+			return ledger.CatchUnreadableState(func() (err error) {
+				auditors[index], err = openShard(config)
+				return err
+			})
 		})
 	}
 	if err := opening.Wait(); err != nil {
@@ -114,9 +122,12 @@ func verifyChainsOnce(
 		totalBlockCount += auditor.report.Height + 1 - auditor.findReadableHeight(1)
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrency)
 	for _, auditor := range auditors {
 		group.Go(func() error {
-			if err := auditor.auditShard(ctx, checks, func(blockCount uint64) { reportProgress(blockCount, totalBlockCount) }); err != nil {
+			if err := ledger.CatchUnreadableState(func() error {
+				return auditor.auditShard(ctx, checks, func(blockCount uint64) { reportProgress(blockCount, totalBlockCount) })
+			}); err != nil {
 				return fmt.Errorf("shard %d in %s: %w", auditor.config.Shard, auditor.config.Directory, err)
 			}
 			return nil
@@ -126,6 +137,22 @@ func verifyChainsOnce(
 		return nil, err
 	}
 	return sumSupply(auditors, channels)
+}
+
+// divideMemoryLimit returns the number of shards to audit at a time, and gives each an equal part of the process's limit.
+func divideMemoryLimit(configs []chain.Config) (concurrency int) {
+	if configs[0].GetMemoryLimit == nil {
+		return len(configs)
+	}
+	limitBytes, shardBytes := configs[0].GetMemoryLimit(), uint64(0)
+	for index := range configs {
+		shardBytes = max(shardBytes, minShardBytes+configs[index].EstimateGenesisBytes())
+	}
+	shardCount := max(1, min(uint64(len(configs)), limitBytes/shardBytes))
+	for index := range configs {
+		configs[index].GetMemoryLimit = func() uint64 { return limitBytes / shardCount }
+	}
+	return int(shardCount)
 }
 
 func checkConfigs(sorted []chain.Config) error {

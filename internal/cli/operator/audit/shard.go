@@ -33,7 +33,7 @@ type shardAuditor struct {
 	outboxes, inboxes []*channelEnd
 	sources           []*sourceBranch
 
-	state          *ledger.State
+	state          *chain.SecondState
 	otherUnchecked []string // From each ShardCheck.
 }
 
@@ -42,6 +42,7 @@ func openShard(config chain.Config) (*shardAuditor, error) {
 	if err != nil {
 		return nil, err
 	}
+	opened.ReleaseState()
 	tip := opened.GetCommitted()
 	if tip.Header.Height == 0 && opened.GetHealth().DamagedRecords == 0 {
 		return nil, errors.Join(fmt.Errorf("%s holds no finalized block", config.Directory), opened.Close())
@@ -57,6 +58,10 @@ func openShard(config chain.Config) (*shardAuditor, error) {
 func (a *shardAuditor) auditShard(ctx context.Context, checks []ShardCheck, reportProgress func(blockCount uint64)) error {
 	var loadErr error
 	a.state, loadErr = a.chain.LoadOldestState() // A running node replaces its checkpoint during the other checks.
+	defer func() {
+		a.state.Close()
+		a.state = nil
+	}()
 	if err := cmp.Or(a.checkDamage(ctx), loadErr); err != nil {
 		return err
 	}
@@ -246,6 +251,9 @@ func (a *shardAuditor) executeBlock(block *protocol.Block) error {
 		return fmt.Errorf("%w: %w", ErrViolation, err)
 	}
 	a.state.Commit()
+	if err := a.state.LimitMemory(); err != nil {
+		return err
+	}
 	for destination, entries := range result.Outbox {
 		a.outboxes[destination].addEntries(entries)
 	}

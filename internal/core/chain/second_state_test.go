@@ -1,0 +1,65 @@
+package chain_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/chaintest"
+	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/storage/store"
+	"github.com/nalora/nalora/internal/storage/store/storetest"
+	"github.com/nalora/nalora/protocol"
+)
+
+const scratchDirectory = dataDirectory + "/scratch"
+
+func TestSecondStateLeavesIdleAccountsOnDisk(t *testing.T) {
+	const blockCount = 60
+	limits := pagingLimits
+	limits.PinnedRecords = 8
+	node := chaintest.NewNode(t, buildPagedReference(t, blockCount), chain.Config{Limits: limits})
+	state, err := node.LoadGenesisState()
+	require.NoError(t, err)
+	for _, expected := range node.Reference.Results[1:] {
+		result, err := state.Replay(expected.Block)
+		require.NoError(t, err)
+		require.Equal(t, expected.Receipts, result.Receipts)
+		state.Commit()
+		require.NoError(t, state.LimitMemory())
+		require.Less(t, state.CountResidentAccounts()+state.CountPinnedRecords(), 80)
+	}
+	require.Equal(t, node.Reference.State.SumHoldings(), state.SumHoldings())
+	names, err := node.Disk.List(scratchDirectory)
+	require.NoError(t, err)
+	require.Len(t, names, 1)
+	require.NotEqual(t, "1", names[0], "a new snapshot must have replaced the increments")
+	state.Close()
+	require.Empty(t, storetest.ListFiles(t, node.Disk, scratchDirectory))
+}
+
+func TestReceiptsAreRecomputedFromAnIndexedCheckpointWithoutLoadingIt(t *testing.T) {
+	reference, receipts := buildPagedReference(t, 12), map[uint64][]protocol.Receipt{}
+	var node *chaintest.Node
+	node = chaintest.NewNode(t, reference, chain.Config{Limits: pagingLimits, OnBackfill: func(result *ledger.Result) error {
+		require.NotEmpty(t, storetest.ListFiles(t, node.Disk, scratchDirectory))
+		receipts[result.Version.Header.Height] = result.Receipts
+		return nil
+	}})
+	node.AdvanceToTip()
+	node.RequestReplay(store.Range{Begin: 12, End: 13})
+	node.RunJobs()
+	require.NotContains(t, receipts, uint64(1))
+	require.Equal(t, reference.Results[12].Receipts, receipts[12])
+	require.Empty(t, storetest.ListFiles(t, node.Disk, scratchDirectory))
+}
+
+func TestGenesisBeyondTheMemoryLimitIsRefusedBeforeItIsRead(t *testing.T) {
+	config := chaintest.NewNode(t, newReference(t), chain.Config{}).Config
+	config.FS, config.LoadAllocations = storetest.NewDisk(), nil
+	config.GetMemoryLimit, config.CountAllocations = func() uint64 { return 1 << 30 }, func() uint64 { return 25_000_000 }
+	_, err := chain.Open(config)
+	require.ErrorIs(t, err, chain.ErrMemoryLimit)
+	require.ErrorContains(t, err, "25000000 accounts")
+}
