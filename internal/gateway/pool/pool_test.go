@@ -446,3 +446,23 @@ func TestEverySubmissionGetsExactlyOneCorrectOutcome(t *testing.T) {
 		require.Zero(t, f.senders.buckets)
 	})
 }
+
+func TestForgeryGetsOneRefusalFromAFullPoolWhetherOrNotItsNonceIsUsed(t *testing.T) {
+	for expected, fillPool := range map[error]func(*fixture){
+		ErrSenderLimit: func(f *fixture) { f.submitVerified(1, 10, capacity/2) },
+		ErrFull:        func(f *fixture) { f.slotCount = capacity },
+		ErrDiskBudget:  func(f *fixture) { f.config.IsDiskFull = func() bool { return true } },
+	} {
+		f := newFixture(t)
+		f.submit(newContent(1, 1).Sign(signingKey))
+		f.advanceTime(0)
+		f.commitBlock(1)
+		fillPool(f)
+		outcomes := f.submit(
+			newContent(1, 1).AttachSignature(protocol.Signature{}), newContent(1, 2).AttachSignature(protocol.Signature{}),
+		).TakeOutcomes()
+		require.ErrorIs(t, outcomes[0].Err, errNonceUsed, "a retry must still get its receipt")
+		require.NotErrorIs(t, outcomes[0].Err, expected)
+		require.Equal(t, []error{expected, expected}, []error{GetForgeryError(outcomes[0].Err), outcomes[1].Err})
+	}
+}

@@ -91,7 +91,7 @@ func (s *Service) submitTransactions(ctx context.Context, encoded [][]byte, stre
 	if err := request.decodeTransactions(ctx, encoded); err != nil {
 		return err
 	}
-	if client.NeedsVerification(len(encoded)) {
+	if !client.TrySkipVerification(len(encoded)) {
 		if err := request.verifyInQueue(ctx); err != nil {
 			return err
 		}
@@ -167,7 +167,7 @@ func (r *submission) selectTransactions(indexes []uint32) []*protocol.Transactio
 func (r *submission) verifyInQueue(ctx context.Context) error {
 	for indexes := range slices.Chunk(r.listDecoded(), examinedPerMessage) {
 		if err := r.service.signatureQueue.runWork(ctx, func() error {
-			r.refuseInvalidSignatures(indexes)
+			r.refuseInvalidSignatures(indexes, func(int) error { return protocol.ErrInvalidSignature })
 			return nil
 		}); err != nil {
 			return err
@@ -176,9 +176,9 @@ func (r *submission) verifyInQueue(ctx context.Context) error {
 	return nil
 }
 
-func (r *submission) refuseInvalidSignatures(indexes []uint32) {
+func (r *submission) refuseInvalidSignatures(indexes []uint32, getError func(position int) error) {
 	for _, position := range protocol.FindInvalidSignatures(r.selectTransactions(indexes)) {
-		r.refuseElement(indexes[position], protocol.ErrInvalidSignature)
+		r.refuseElement(indexes[position], getError(position))
 		r.transactions[indexes[position]] = nil
 	}
 }
@@ -243,7 +243,7 @@ func (r *submission) authenticateUnresolved(ctx context.Context, outcomes []subs
 		return nil, nil, nil
 	}
 	err := r.service.retryQueue.runWork(ctx, func() error {
-		r.refuseInvalidSignatures(indexes)
+		r.refuseInvalidSignatures(indexes, func(position int) error { return pool.GetForgeryError(outcomes[position].Err) })
 		return nil
 	})
 	if indexes = listUnresolved(); err != nil || len(indexes) == 0 {
