@@ -20,6 +20,9 @@ const (
 // memoryLimit holds the last result of readMemoryLimit.
 var memoryLimit atomic.Uint64
 
+// GetMemoryLimit returns the bytes that the process of an open Node may use.
+func GetMemoryLimit() uint64 { return memoryLimit.Load() }
+
 // readMemoryLimit returns the lowest of the machine's memory, the cgroup's limit and the limit of the data segment, in bytes.
 func readMemoryLimit() uint64 {
 	limitBytes := uint64(math.MaxInt64)

@@ -51,6 +51,8 @@ type Config struct {
 
 	// GetMemoryLimit returns the bytes that the process may use, which can lower Limits.ResidentAccounts and Limits.PinnedRecords.
 	GetMemoryLimit func() uint64
+	// ReservedBytes of that limit are for the requests of a gateway.
+	ReservedBytes uint64
 	// CountAllocations lets GetMemoryLimit refuse a genesis state before LoadAllocations is called.
 	CountAllocations func() uint64
 	// ScratchDirectory takes the accounts of a SecondState that exceed the memory limit, if the chain is read-only. Another

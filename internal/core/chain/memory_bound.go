@@ -32,7 +32,7 @@ func (c *Chain) applyMemoryLimit(count int, itemBytes uint64) int {
 		return count
 	}
 	limitBytes, stateCount := c.config.GetMemoryLimit(), 1+uint64(c.secondStateCount.Load())
-	reservedBytes := reservedMemoryBytes + stateCount*absentAccountBytes*c.GetCommitted().CountAccounts()
+	reservedBytes := reservedMemoryBytes + c.config.ReservedBytes + stateCount*absentAccountBytes*c.GetCommitted().CountAccounts()
 	return int(min(uint64(count), max(minRecordLimit, (limitBytes-min(limitBytes, reservedBytes))/stateCount/itemBytes)))
 }
 

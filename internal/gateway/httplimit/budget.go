@@ -46,6 +46,26 @@ var budgets = [classCount]struct {
 	classIncomplete: {128 << 20, 100 * time.Millisecond},
 }
 
+// The budgets shrink in proportion below fullMemoryBytes, of which reservedMemoryBytes are not for requests.
+const (
+	fullMemoryBytes     = 2560 << 20
+	reservedMemoryBytes = 512 << 20
+	minMemoryShare      = 1.0 / 8 // Every budget still holds its largest request.
+)
+
+// ComputeMemoryShare returns the Config.MemoryShare of a process that may use limitBytes.
+func ComputeMemoryShare(limitBytes uint64) float64 {
+	return min(max((float64(limitBytes)-reservedMemoryBytes)/(fullMemoryBytes-reservedMemoryBytes), minMemoryShare), 1)
+}
+
+// SumBudgets returns the bytes that all requests in progress can be charged under memoryShare.
+func SumBudgets(memoryShare float64) (byteCount uint64) {
+	for _, budget := range budgets {
+		byteCount += uint64(memoryShare * float64(budget.capacityBytes))
+	}
+	return byteCount
+}
+
 // A request in progress is charged for its goroutine and buffers, and for the decoded forms of its body.
 const (
 	requestOverheadBytes = 16 << 10
