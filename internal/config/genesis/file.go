@@ -69,7 +69,7 @@ func CountAllocations(path string) uint64 {
 	if err != nil {
 		return 0
 	}
-	return uint64(info.Size()) / allocationBytes
+	return uint64(info.Size()) / allocationBytes // The header is shorter than one allocation.
 }
 
 // decodeValidAllocations is codec.Decode with one allocation of memory, which the size of data justifies.

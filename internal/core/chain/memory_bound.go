@@ -19,7 +19,7 @@ const (
 	bytesPerResidentAccount = 512
 	bytesPerPinnedRecord    = 1536
 	// Building the genesis state or loading a whole checkpoint takes startMemoryBytes, and bytesPerLoadedAccount for each account.
-	startMemoryBytes      = 128 << 20
+	startMemoryBytes      = 64 << 20
 	bytesPerLoadedAccount = 400
 	// minRecordLimit exceeds the records that the largest block modifies.
 	minRecordLimit = 1 << 17
@@ -62,8 +62,8 @@ func (c *Chain) checkResidentState(accountCount uint64) error {
 		requiredBytes += reservedMemoryBytes - startMemoryBytes + ownCount*bytesPerLoadedAccount
 	}
 	if limitBytes := c.config.GetMemoryLimit(); requiredBytes > limitBytes {
-		return fmt.Errorf("%w: a state of %d accounts without an indexed checkpoint needs a limit of %d MiB, the limit is %d MiB",
-			ErrMemoryLimit, accountCount, requiredBytes>>20+1, limitBytes>>20)
+		return fmt.Errorf("%w: a state of %d accounts without an indexed checkpoint needs %d MiB, which is %d MiB more than the limit leaves",
+			ErrMemoryLimit, accountCount, requiredBytes>>20+1, (requiredBytes-limitBytes)>>20+1)
 	}
 	return nil
 }
