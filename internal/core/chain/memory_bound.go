@@ -62,7 +62,7 @@ func (c *Chain) checkResidentState(accountCount uint64) error {
 		requiredBytes += reservedMemoryBytes - startMemoryBytes + ownCount*bytesPerLoadedAccount
 	}
 	if limitBytes := c.config.GetMemoryLimit(); requiredBytes > limitBytes {
-		return fmt.Errorf("%w: a state of %d accounts without an indexed checkpoint needs %d MiB, which is %d MiB more than the limit leaves",
+		return fmt.Errorf("%w: a state of %d accounts without an indexed checkpoint needs %d MiB, or %d MiB more than the limit leaves",
 			ErrMemoryLimit, accountCount, requiredBytes>>20+1, (requiredBytes-limitBytes)>>20+1)
 	}
 	return nil
