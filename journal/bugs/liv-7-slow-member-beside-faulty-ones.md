@@ -16,10 +16,13 @@ Only offline leaders reset the back-off when they returned. With fewer leaders t
 
 | Case, in virtual time | Before | After |
 | --- | --- | --- |
-| The case above, longest wait | 4.2 s | 2.0 s in 24 seeds |
-| The same, if the faulty leaders follow the first one | | 2.3 s in 8 seeds |
+| The case above, longest wait | 4.2 s | 1.5 s in the test, and 2.0 s in 24 seeds shortly before the last edits |
+| The same, if the faulty leaders follow the first one | | 2.5 s in the test |
 | Honest proposals are 600 ms late, and eight members probe in turn | No block in 60 s | The first after 15 s, within the formula's 23 s |
 | A needed member's round trip is 200 ms, and 400 ms | 5.5 s, 15.5 s | 2.5 s, 4.7 s in one seed |
+
+Real processes ran at 300 transfers/s, with 25 validators on four cores. `leaders-down.toml` held every promise. `byzantine-shard.toml`, shortened to 60 s, missed `LIVENESS` with and without the fix: the first violation or longest wait
+was 3.1 and 3.4 s before, and 3.0 and 3.6 s after. Its floods share those cores, so that run needs a larger machine.
 
 **Failed attempt.** A member that was busy past its deadline waited one more term timeout. That helped less, and a faulty leader could have lengthened every term with a large block.
 
