@@ -26,6 +26,10 @@ var (
 	lookupPattern = regexp.MustCompile(`\bVLOOKUP\([^,()"]+,([^,()"]+),(\d+)[,)]`)
 	// computedReferencePattern matches the functions that can read any cell.
 	computedReferencePattern = regexp.MustCompile(`\b(INDIRECT|OFFSET)\(`)
+	// resizingPattern matches the functions that read their last range in the size of their first.
+	resizingPattern = regexp.MustCompile(`\b(SUM|AVERAGE)IF\(`)
+	// textOrTablePattern matches a text, or a reference that starts with the name of a table.
+	textOrTablePattern = regexp.MustCompile(`"[^"]*"|` + namePattern.String() + `\[(?:[^][]|\[[^]]*\])*\]`)
 )
 
 // formula is that of cells, or else the definition of a name or a table.
@@ -71,17 +75,43 @@ func (f *formulaSet) addFormula(added formula) {
 	}
 }
 
+// canReadAnyCell reports whether text has a reference whose cells neither referencePattern nor a name describes, such as a
+// range with a computed end.
+func canReadAnyCell(text string) bool {
+	hasSheetRange := false
+	rest := referencePattern.ReplaceAllStringFunc(textOrTablePattern.ReplaceAllString(text, " "), func(reference string) string {
+		sheetName, _, hasSheet := strings.Cut(reference, "!")
+		hasSheetRange = hasSheetRange || (hasSheet && strings.Contains(sheetName, ":"))
+		return " "
+	})
+	return hasSheetRange || strings.ContainsAny(rest, ":[") || computedReferencePattern.MatchString(text)
+}
+
+// findLargestExtent returns the largest numbers of further lines and columns among the references of text.
+func findLargestExtent(text string) (lineCount, columnCount int) {
+	for _, match := range referencePattern.FindAllStringSubmatch(text, -1) {
+		if cells, err := parseRange(strings.ReplaceAll(match[2], "$", "")); err == nil {
+			lineCount, columnCount = max(lineCount, cells.lastLine-cells.firstLine), max(columnCount, cells.lastIndex-cells.firstIndex)
+		}
+	}
+	return lineCount, columnCount
+}
+
 // isReadBy reports whether candidate can read a member of f.
 func (f *formulaSet) isReadBy(candidate formula) bool {
 	if !f.hasCells {
 		return f.hasAll
 	}
-	if computedReferencePattern.MatchString(candidate.text) {
+	if canReadAnyCell(candidate.text) {
 		return true
 	}
 	isMember := func(name string) bool { return f.names[name] }
 	if len(f.names) > 0 && slices.ContainsFunc(namePattern.FindAllString(strings.ToLower(candidate.text), -1), isMember) {
 		return true
+	}
+	var lineCount, columnCount int
+	if resizingPattern.MatchString(candidate.text) {
+		lineCount, columnCount = findLargestExtent(candidate.text)
 	}
 	lookup := lookupPattern.FindStringSubmatch(candidate.text)
 	for _, match := range referencePattern.FindAllStringSubmatch(candidate.text, -1) {
@@ -89,6 +119,7 @@ func (f *formulaSet) isReadBy(candidate formula) bool {
 		if err != nil { // It is part of a name or of text.
 			continue
 		}
+		cells.lastLine, cells.lastIndex = max(cells.lastLine, cells.firstLine+lineCount), max(cells.lastIndex, cells.firstIndex+columnCount)
 		// A lookup reads no column after that of its result.
 		if lookup != nil && lookup[1] == match[0] && strings.Count(candidate.text, match[0]) == 1 {
 			number, _ := strconv.Atoi(lookup[2]) // A number that overflows becomes the largest one.
@@ -100,7 +131,7 @@ func (f *formulaSet) isReadBy(candidate formula) bool {
 		}
 		target := cmp.Or(strings.ToLower(strings.ReplaceAll(strings.Trim(match[1], "'"), "''", "'")), candidate.sheetName)
 		for sheetName := range f.columns {
-			if (sheetName == target || target == "" || strings.Contains(target, ":")) && f.overlapsRange(sheetName, cells) {
+			if (sheetName == target || target == "") && f.overlapsRange(sheetName, cells) {
 				return true
 			}
 		}
