@@ -12,4 +12,4 @@ Receipts from that height on do not become anchors. The search for a key that en
 
 **Cost.** None.
 
-**Test.** `TestArchiveThatReplacesARetentionKeepsItsAnchorsAndReportsExpiredReceipts`.
+**Test.** `TestArchiveThatReplacesARetentionKeepsItsAnchorsAndReportsExpiredReceipts`. On real processes, the statement and the payout of that case fail at e29bc12, and succeed with the fix.
