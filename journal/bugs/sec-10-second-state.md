@@ -14,6 +14,6 @@ audits only as many shards at a time as fit. A state that must be built whole is
 
 **Cost.** A second state that pages is several times slower. While one exists under a low limit, the chain's own state keeps half as many accounts.
 
-**Limits.** A node whose genesis does not fit cannot start, even to download a snapshot. An audit that is killed leaves its directory in `$TMPDIR`.
+**Limits.** The estimate has a margin: 1.5 million genesis accounts are refused at 704 MiB, where they used to start, and start at 768 MiB. A node whose genesis does not fit cannot start, even to download a snapshot. An audit that is killed leaves its directory in `$TMPDIR`.
 
 **Tests.** `second_state_test.go` in `internal/core/chain`.
