@@ -11,5 +11,8 @@ recipient's final balance lacks it, because a channel credits in order.
 
 The allowances were not turned into violations. The history does not say which gateway a transfer went to, and no promise covers a wait at a faulty gateway, on a lossy link, or above the peak load.
 
+**Limits,** from an independent review of this change. An undecided verdict does not fail the run, and the JSON field `held` still means only that there was no violation. A lost credit that is
+the last of its channel is only undecided under `EXACTLY-ONCE`, although the run fails under `LIVENESS`. The review found no history that failed before and passes now.
+
 **Tests.** New cases of `TestDoctoredHistoriesFail` and `TestLivenessBoundsTheWaitOfEachTransfer`, and `TestUnfinishedTransferIsUndecidedAndViolatesLiveness`. The case "debit without credit"
 now also removes the money, which an unknown result alone does not.
