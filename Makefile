@@ -3,11 +3,12 @@ GOLANGCI_LINT ?= go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v
 BUF ?= go run github.com/bufbuild/buf/cmd/buf@v1.75.0
 
 FUZZ_TIME ?= 10s
+PROMISE_SEED ?= 1
 RELEASE_PLATFORMS ?= $(shell go env GOOS)/$(shell go env GOARCH)
 
 WITH_TOOLS = PATH="$(CURDIR)/.tools/bin:$$PATH"
 
-.PHONY: build docs web node test test-sweeps test-external known-issues race mutations fuzz lint format cross-compile release check-generated check-install check-upgrade clean
+.PHONY: build docs web node test test-sweeps test-external known-issues race mutations fuzz lint format cross-compile release check-generated check-install check-upgrade check-promises clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -106,6 +107,14 @@ check-install:
 
 check-upgrade:
 	scripts/check-upgrade
+
+# A short pass of the independent checker, which a missed deadline does not fail, and then the checker's own test.
+check-promises: build
+	scripts/fetch-tools python3-cryptography
+	go build -o bin/ ./scripts/promise-check/sdkdriver
+	$(WITH_TOOLS) python3-cryptography -B scripts/promise-check/check_promises.py bin --safety-only --seed $(PROMISE_SEED) \
+		--only 'process_and_file_faults@*' --duration 30 --epoch-duration 6 --load 0.05 --sdk-driver bin/sdkdriver --sdk-load 0.2
+	$(WITH_TOOLS) python3-cryptography -B scripts/promise-check/doctor_record.py
 
 clean:
 	rm -rf bin dist .tools
