@@ -65,7 +65,7 @@ func (d *driver) openAccount(call *request) (account *client.Account, closeClien
 		}
 		var err error
 		if connection, err = client.New(d.network, options); err != nil {
-			log.Fatal(err)
+			log.Panic(err)
 		}
 	}
 	if account = d.accounts[name]; account == nil {
