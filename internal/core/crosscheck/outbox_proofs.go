@@ -107,7 +107,12 @@ func (c *Checker) serveOutboxProof(requester peer.ID, shard protocol.ShardID, re
 // recordOutboxProof ignores a proof that is older than the known one, or whose committee is unknown.
 func (c *Checker) recordOutboxProof(shard protocol.ShardID, proof *OutboxProof) (err error) {
 	q, known := &c.outboxQueries[shard], c.GetOutboxProof(shard)
-	if q.document == nil || (known != nil && known.Source.Header.Epoch <= q.document.Epoch && isEarlier(&proof.Source, &known.Source)) {
+	if q.document == nil {
+		return nil
+	}
+	// A faulty member could otherwise keep its own proof in place with another certificate of the same header.
+	if known != nil && known.Source.Header != proof.Source.Header && known.Source.Header.Epoch <= q.document.Epoch &&
+		isEarlier(&proof.Source, &known.Source) {
 		return nil
 	}
 	isVerified, err := c.verifyCursor(shard, &Cursor{Tip: proof.Source, Channel: proof.Channel}, q.document)
