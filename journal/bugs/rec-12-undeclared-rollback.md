@@ -28,3 +28,7 @@ In that run it must resume within 3 s, so it does the same in both. Only storage
 **Found by** an independent test of this fix. With one validator and one gateway down, two moved validators of four waited for that gateway, since the only uncopied log held less than a third.
 
 **Fix.** After the usual 1 s, a copy counts unless the copies and the incomplete logs form a quorum by themselves. `TestMovedValidatorsRestartAsUsual` has the case.
+
+**Cost.** The same test then forked a shard by copying half of the stake back, beside a member that had missed the later blocks. The validators cannot tell that from the move, which must stay an ordinary restart.
+
+A backup from version 3 has no `signer/origin`, so its restore looks like the upgrade, and is not detected.
