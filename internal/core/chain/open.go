@@ -23,7 +23,8 @@ func Open(config Config) (*Chain, error) {
 		return nil, fmt.Errorf("lock %s, which another process may be using: %w", config.Directory, err)
 	}
 	c, err := load(config)
-	if errors.Is(err, ledger.ErrUnreadableState) { // The replay has requested the verification of the checkpoint.
+	// The replay has requested the verification of the checkpoint, or a block was damaged after the scan of the log.
+	if _, isMissing := errors.AsType[*MissingBlockError](err); isMissing || errors.Is(err, ledger.ErrUnreadableState) {
 		c, err = load(config)
 	}
 	if err != nil {
