@@ -40,6 +40,7 @@ async def run_load(network: Deployment, workload: Workload, controls: ControlWor
     options = network.options
     workload.start_background()
     network.recorder.add_event("load_start")
+    network.recorder.has_load_started = True
     rates = workload.get_rates() + KeyWorkload(workload).get_rates() + SingleWorkload(workload).get_rates()
     loads = [asyncio.create_task(workload.generate_load(rates, options.load))]
     if not options.bursts:
@@ -107,7 +108,7 @@ def main() -> int:
                         help="the payment keys that a shard remembers; 0 selects the ledger's default")
     parser.add_argument("--boundary-share", type=float, default=0.5,
                         help="the fraction of the scenarios that start within 0.1 s of an epoch boundary")
-    parser.add_argument("--safety-only", action="store_true", help="report missed deadlines without failing")
+    parser.add_argument("--safety-only", action="store_true", help="report missed deadlines and node exits without failing")
     parser.add_argument("--gateways", type=int, default=3, help="per shard, each of its own operator")
     parser.add_argument("--first-shard-size", type=int, default=4, help="validators, unless a scenario needs 25")
     parser.add_argument("--first-port", type=int, default=10_000, help="the first of 600 ports on a loopback address")
@@ -147,7 +148,7 @@ def main() -> int:
         shutil.rmtree(directory / name, ignore_errors=True)
     record = load_record(directory / "record.jsonl")
     if record[0]["type"] == "failure":
-        is_ignored = arguments.safety_only and record[0]["is_timeout"]
+        is_ignored = arguments.safety_only and record[0]["promise"] == "TIMEOUT"
         print(f"{'INCOMPLETE' if is_ignored else 'FAIL'}: {record[0]['message']}")
         return int(not is_ignored)
     exit_code = Checker(record).run_checks().report_result(arguments.safety_only)

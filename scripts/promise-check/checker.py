@@ -29,9 +29,9 @@ KEY_MUST_SETTLE = ("key_plain", "key_concurrent", "key_equal_content", "key_fee_
 UNTIMED_PURPOSES = ("key_future_point", "key_submit_one", "control_untimed")
 SENDER_RECEIPT_KINDS = (DEBIT, REJECTED, CANCELLED, IMPORTED)
 DEFAULT_RECENT_KEYS = 524_288
-# A slow machine can cause a violation of these promises. Every other promise is one of safety.
-TIMING_PROMISES = ("API", "CEREMONY", "CREDIT-LIVENESS", "HEALTH", "LIVENESS", "SDK-ERROR", "SDK-ERROR-UNDER-FAULT",
-                   "SDK-LIVENESS", "STAKING-ERROR", "STALL-PROOF", "STORAGE", "TIMEOUT")
+# A slow machine or a stopped node can cause a violation of these promises. Every other promise is one of safety.
+AVAILABILITY_PROMISES = ("API", "CEREMONY", "CRASH", "CREDIT-LIVENESS", "HEALTH", "LIVENESS", "SDK-ERROR", "SDK-ERROR-UNDER-FAULT",
+                         "SDK-LIVENESS", "STAKING-ERROR", "STALL-PROOF", "STORAGE", "TIMEOUT")
 
 
 class UnknownEpochError(ProofError):
@@ -645,7 +645,7 @@ class Checker:
                     self.violations["TIMEOUT" if is_unread else "PROOF"].append(
                         f"{event_type} from {event.get('gateway', 'a gateway')}: {error}")
         for event in self.events["failure"]:
-            self.violations["TIMEOUT" if event["is_timeout"] else "RUN"].append(event["message"])
+            self.violations[event["promise"]].append(event["message"])
         for event in self.events["wallet"]:
             self.expect(event["is_expected"], "LIGHT-CLIENT", f"wallet case {event['case']}: {event['output']!r}")
             self.counts["wallet cases"] += 1
@@ -676,7 +676,7 @@ class Checker:
         return self
 
     def report_result(self, is_safety_only: bool) -> int:
-        """Print the summary, and return the exit code. With is_safety_only, TIMING_PROMISES do not affect it."""
+        """Print the summary, and return the exit code. With is_safety_only, AVAILABILITY_PROMISES do not affect it."""
         print(f"{'scenario':40}runs  longest certificate gap  longest transfer wait")
         for name, timing in sorted(self.timings.items()):
             print(f"{name:40}{timing['runs']:4.0f}{timing['gap']:23.2f} s{timing['wait']:21.2f} s")
@@ -687,7 +687,7 @@ class Checker:
               f"fsync up to {max(e['fsync_seconds'] for e in samples) * 1000:.0f} ms")
         for note in self.notes:
             print(f"Read error under a fault: {note}")
-        failed = [promise for promise in self.violations if not (is_safety_only and promise in TIMING_PROMISES)]
+        failed = [promise for promise in self.violations if not (is_safety_only and promise in AVAILABILITY_PROMISES)]
         for promise, messages in self.violations.items():
             for message in list(dict.fromkeys(messages))[:40 if promise in failed else 4]:
                 print(f"{'VIOLATION' if promise in failed else 'Not counted:'} {promise}: {message}")

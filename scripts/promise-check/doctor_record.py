@@ -9,7 +9,7 @@ from base64 import b64decode
 from collections.abc import Iterator
 from pathlib import Path
 
-from checker import TIMING_PROMISES, Checker, get_balance_change, load_record
+from checker import AVAILABILITY_PROMISES, Checker, get_balance_change, load_record
 from forgery import TWO_THIRDS_SIGNERS, Forger, encode_receipt, encode_view
 from formats import (CREDIT, DEBIT, KEYED_NONCE_BASE, ZERO_HASH, Reader, Receipt, Tree, compute_hash, decode,
                      encode_list, extend_key_chain, get_shard)
@@ -18,7 +18,7 @@ from gateway import Json, encode_base64
 SHARD = 1
 SAMPLE_RECORD = Path(__file__).parent / "testdata" / "record.jsonl.xz"
 # Every other alteration must cause a violation of safety, which also fails a run with --safety-only.
-TIMING_ALTERATIONS = ("lost transfer", "3.1 s without a certificate")
+AVAILABILITY_ALTERATIONS = ("lost transfer", "3.1 s without a certificate")
 
 
 def flip_bit(event: Json, offset: int, key: str = "proof") -> Json:
@@ -177,7 +177,8 @@ def main() -> int:
     missed_count = 0
     for name, expected, altered in generate_alterations(record, baseline):
         found = [f"{promise}: {message}" for promise, messages in Checker(altered).run_checks().violations.items()
-                 for message in messages if expected in message and (promise in TIMING_PROMISES) == (name in TIMING_ALTERATIONS)]
+                 for message in messages
+                 if expected in message and (promise in AVAILABILITY_PROMISES) == (name in AVAILABILITY_ALTERATIONS)]
         missed_count += not found
         print(f"{name:34}{found[0][:130] if found else 'MISSED'}", flush=True)
     print(f"FAIL: {missed_count} alterations missed" if missed_count else "PASS: every alteration was detected")

@@ -41,18 +41,27 @@ def get_time_us() -> int:
     return time.time_ns() // 1000
 
 
+class NodeExitError(RuntimeError):
+    """A node has exited without a signal from this program."""
+
+
 class Recorder:
     """Writes the record: one JSON event per line."""
 
     def __init__(self, path: Path) -> None:
-        self.file = path.open("w")
+        self.file, self.has_load_started = path.open("w"), False
 
     def add_event(self, event_type: str, **fields: Any) -> None:
         self.file.write(json.dumps({"type": event_type, "time": get_time_us(), **fields}) + "\n")
 
     def add_failure(self, stage: str, error: BaseException) -> None:
-        is_timeout = isinstance(error, (TimeoutError, subprocess.TimeoutExpired))
-        self.add_event("failure", message=f"{stage}: {error!r}", is_timeout=is_timeout)
+        """A node's exit under faults is a failure of availability. Before the load, it means that the setup is wrong."""
+        promise = "RUN"
+        if isinstance(error, (TimeoutError, subprocess.TimeoutExpired)):
+            promise = "TIMEOUT"
+        elif isinstance(error, (NodeExitError, ConnectionError, EOFError)) and self.has_load_started:
+            promise = "CRASH"
+        self.add_event("failure", message=f"{stage}: {error!r}", promise=promise)
 
 
 @dataclass(eq=False)
@@ -202,7 +211,7 @@ class Network:
         deadline = time.monotonic() + RECOVERY_TIMEOUT_S
         while await node.admin.get_body(path) is None:
             if node.process and node.process.poll() is not None:
-                raise RuntimeError(f"{node.name} exited with {node.process.returncode}")
+                raise NodeExitError(f"{node.name} exited with {node.process.returncode}")
             if time.monotonic() > deadline:
                 raise TimeoutError(f"{node.name} did not answer {path} with 200 within {RECOVERY_TIMEOUT_S} s")
             await asyncio.sleep(0.02 if path == "/healthz" else 0.1)
@@ -231,7 +240,7 @@ class Network:
         processes = [node.process for node in nodes if node.process]
         for node, process in zip(nodes, processes, strict=True):
             if process.poll() is not None:
-                raise RuntimeError(f"{node.name} exited with {process.returncode}")
+                raise NodeExitError(f"{node.name} exited with {process.returncode}")
             if stop_signal == signal.SIGTERM:
                 self.set_state(node, "stopping")
             process.send_signal(stop_signal)
