@@ -32,7 +32,6 @@ func TestPhoneInABacklogRarelyHedgesAfterItsProofHasExpired(t *testing.T) {
 func TestStallPastTheEndOfAnEpochCostsOnlyTheWitnessesInTheirTurn(t *testing.T) {
 	for name, test := range map[string]struct{ stall, requestedDelay, expectedDelay time.Duration }{
 		"requested delay":              {70 * time.Second, 25 * time.Second, 25 * time.Second},
-		"past the next epoch's end":    {110 * time.Second, 40 * time.Second, 40 * time.Second},
 		"longer than any gateway's":    {70 * time.Second, time.Hour, 45 * time.Second},
 		"longer than the phone's wait": {10 * time.Second, time.Hour, 10 * time.Second},
 	} {

@@ -45,6 +45,7 @@ func TestReceiptOutlastsAnOverloadedWitnessAndKeepsItsProgress(t *testing.T) {
 			result := chain.AppendTransactions(chain.SignTransfer(chain.GetAccount(2), f.owner.Address, 500))
 			proof = chain.ProveReceipts(result.Version.Header.Height, 0)
 		})
+		f.clockOffset = 48 * time.Hour // The epoch of the proof has ended since it arrived.
 		source, idle := &mockProvider{Provider: shard}, &busyWitness{Provider: shard}
 		busy := &busyWitness{Provider: shard, availableAt: time.Now().Add(time.Minute)}
 		gateways := newGateways(0, source, idle, busy)
