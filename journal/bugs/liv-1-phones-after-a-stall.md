@@ -23,11 +23,11 @@ A temporary build of e29bc12 counted each phone's attempts, dials and errors, an
 
 | Case | Before | After |
 | --- | --- | --- |
-| `stall-phones.toml` | 4,499 late waits | Every promise holds |
+| `stall-phones.toml` | 4,499 late waits | In three runs of f144ee96, none. Two held every promise. The other left `LIVENESS` undecided, with waits between 3 and 4 s. |
 | Slow gateways, without the third change | Over 40 s, 35,000 dials | Under 12 s, 1,500 dials |
 | Past the epoch's end | 5,721 without a result | All within 25 s, with 53,000 dials and no refusal in the accept loop |
 
-Each cell is one run, except the first "after". The runs on separate machines were not repeated.
+Each cell is one run, except where it says otherwise. The runs on separate machines were not repeated.
 
 ## What remains
 
