@@ -56,3 +56,14 @@ func TestKnownIssueFutureBlockLooksCurrentLater(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownIssueEqualPaymentsUnderOneNonceMerge(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		payment := n.newPayment("", 0)
+		payment.Nonce = 7
+		requirePayment(t, n.openHost(), payment, client.StatusSettled)
+		if second, _ := n.openHost().Pay(t.Context(), payment); second.Status == client.StatusSettled {
+			assert.Equal(knownissue.ExpectFailure(t), 2*payment.Amount, n.readReceivedAmount(0), "two hosts report a settled payment")
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -42,7 +43,7 @@ func computeExpiryLimit(now time.Time, blocks *chain.Chain, retention time.Durat
 		return firstHeight
 	case archiveStart != 0:
 		return archiveStart
-	case retention > 0 || isOlderThan(minRetention): // Format version 3 did not record its archive.
+	case isOlderThan(min(cmp.Or(retention, minRetention), minRetention)): // Format version 3 did not record its archive.
 		return math.MaxUint64
 	}
 	return 1

@@ -126,6 +126,8 @@ func TestReceiptsOfARemovedArchiveHaveNotExpired(t *testing.T) {
 	}{
 		"an archive":                       {archiveStart: 1, age: 2 * minRetention},
 		"an archive of version 3":          {age: time.Hour},
+		"version 3, and now a retention":   {age: time.Hour, retention: minRetention},
+		"a retention that was raised":      {age: 2 * minRetention, retention: longRetention, isExpired: true},
 		"an archive, and now a retention":  {archiveStart: 1, age: time.Hour, retention: longRetention},
 		"an archive, and then a retention": {archiveStart: 1, age: 2 * minRetention, retention: minRetention, isExpired: true},
 		"a retention that was removed":     {age: 2 * minRetention, isExpired: true},

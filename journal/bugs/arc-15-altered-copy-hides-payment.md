@@ -19,7 +19,8 @@ With only one, the lookup gets `HISTORY_INCOMPLETE`, and the gateway verifies th
 
 **Cost.** 1.5 KiB of disk for each segment, and each gateway builds each summary once. After a restart, the first miss waits for a slow copy.
 
-**Left.** A page that ends at a gap still skips a failing copy. The account's state turns that into `HISTORY_INCOMPLETE`, but after a retention the refusal then says that the entries have expired.
+**Third fix.** A page that ends at a gap skips a failing copy, and after a retention the refusal said that the entries had expired, which ends a payout's search for duplicates. That now needs two copies that
+respond. While only one does, a search that reaches expired entries is refused. `TestEmptyPageIsUnconfirmedWhileTheOtherCopyFails` covers the archive's reader; the gateway's refusal has no test of its own.
 
 **Tests.** `TestCopyThatOmitsEntriesHidesNoneAndIsRepaired`, `TestSlowCopyDoesNotDelayTheLookupOfAnUnknownID`, `TestAlteredCopyHidesNothingWhileTheOtherFails` and `TestNewGatewayProvesAMissFromTheOnlyWorkingCopy`.
 

@@ -17,6 +17,9 @@ report receipts as missing.
 **Second fix.** Version 3 left an abandoned branch's objects in the archive until it deleted their heights, and for good where the heights differed. Reads of those heights then failed, or missed receipts.
 A node now reads the headers of each such object that overlaps another, and a gateway also of those whose heights it stores. It ignores one if every copy has another branch's, and uploads its own.
 
-**Left.** A new gateway that has listed the archive before that upload keeps the old name until it restarts. Checking every old name at each start would cost three requests for each minute of history.
+**Third fix.** A new gateway that had listed the archive before that upload kept the old name until it restarted. It now lists those heights again each hour, which delays its uploads by that listing
+(`TestRunningGatewayFindsTheSuccessorsOfAbandonedVersion3Objects`; not run on real processes).
+
+**Left.** Until then it can report their receipts as absent (`TestKnownIssueNewGatewayReadsAbandonedObject`). Checking every old name at each start would cost three requests for each minute of history.
 
 **Tests.** `TestBranchesShareAnArchiveWithoutReplacingObjects`, `TestOverlappingVersion3ObjectsOfAnotherBranchAreIgnored` and `TestAbandonedVersion3ObjectsOfStoredHeightsAreSupersededAtOnce`.

@@ -27,4 +27,15 @@
 - **Tests:** `TestConcurrentFilesPaySharedRowOnce`, `TestRowInFlightBlocksDifferentFile`, `TestUnfinishedBatchBlocksOtherHostsUntilItEnds`,
   `TestRejectedRowMovesToAnotherFileOnlyAfterItsWithdrawal`. The property test now also races and kills different files, and catches the fix's removal at seed 15.
 - **After an independent test of the fix:** a batch that `--ignore-batch` had passed was resumed beside the later one. The later commitment now has a mark, for which a resumed batch
-  waits (`TestIgnoredBatchDoesNotResumeBesideTheLaterOne`). Waiting for every later batch would deadlock with one that waits itself. A commitment from before the flag has no mark.
+  waits (`TestIgnoredBatchDoesNotResumeBesideTheLaterOne`). Waiting for every later batch would deadlock with one that waits itself.
+
+## Batches that no other waited for
+
+- **Found by** reading, partly in an independent test of the fixes above.
+- **A commitment from before `--ignore-batch` had no mark, and one older than the duplicate window was not read.** A resumed batch now repeats its commitment with the mark in the first case, and after
+  12 hours, half the shortest window. It waits for the batches that started beyond that time. The cost is one fee
+  (`TestBatchThatIgnoresAnotherAfterItsRecordIsAwaited`, `TestBatchOlderThanTheWindowDoesNotRunBesideAnother`).
+- **A copy of an earlier batch counted as refused, although `--allow-duplicates` pays it.** It is now skipped only if the original itself refuses a file that shares a row: not if that is ignored,
+  or has a rejection or cancellation among its rows (`TestCopyThatAllowsDuplicatesIsAwaited`). A copy that was refused after its commitment then needs `--ignore-batch` too.
+- **Remains:** the entries of a paused batch of version 3 equal those of a finished one, so only a timeout can end the wait, short of refusing every payout for 45 days after the upgrade
+  (`TestKnownIssuePausedVersion3BatchIsOvertaken`).

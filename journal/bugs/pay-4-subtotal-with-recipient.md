@@ -7,6 +7,7 @@
   A formula that adds up its own column is a total without any label.
 - **Without a label or a formula:** a row is refused if it has its neighbor's recipient, is the sum of the adjacent rows, and leaves a cell empty that they all fill.
   A row that differs from a payment in nothing, such as 70, 30 and 100 under one name, displays a payment and is paid. `--expected-total` catches that.
+  No fix is possible: three real payments give the same file, so refusing it refuses them (`TestKnownIssueUnmarkedSubtotalIsPaid`).
 - **Cost:** a real payment with such a word and such an amount is refused until its label changes. A label that the neighboring row shares, such as a payee named Total, is exempt.
 - **Tests:** `TestTotalWithRecipientIsRefused`.
 - **After an independent test of the fix:** `B2+B3` and a table's totals row were still paid, and a payee named `Wing Sum Chan` was refused beside an equal amount. Such a formula now counts

@@ -6,7 +6,7 @@
 - **Fix:** `--duplicate-days` shortens the window. The search reads backward until it has left the window. A file that names its batch, and was written 12 hours or more after the
   batch started, needs `--batch`.
 - **Remains:** two transactions with one explicit nonce and equal content are the same payment. Nothing distinguishes the second from a retry of the first, so no fix is possible
-  without paying retries twice.
+  without paying retries twice (`TestKnownIssueEqualPaymentsUnderOneNonceMerge`).
 - **Cost:** an account with more than 100,000 entries in the window reads them all.
 - **Tests:** `TestRecurringPayoutKeepsItsDuplicateSearch`, `TestSearchCoversItsWholeWindow`, `TestNextMonthsFileDoesNotContinueUnfinishedBatch`.
 - **After an independent test of the fix:** a batch whose only unpaid rows were rejected skipped the check (`TestNextMonthsFileDoesNotReportRejectedBatch`).

@@ -293,7 +293,9 @@ func (r *Reader) ListEntries(account protocol.Address, firstSequence uint64, cou
 		matches, err = r.fillColdEntries(account, firstSequence, matches)
 	}
 	if err == nil && slices.ContainsFunc(matches, func(match Match) bool { return match.Receipt == nil }) {
-		err = r.explainMiss(1)
+		if err = r.explainMiss(1); errors.Is(err, ErrExpired) && r.cold != nil && r.cold.IsGapUnconfirmed() {
+			err = ErrUnconfirmed
+		}
 	}
 	for index, byteCount := 0, 0; index < len(matches); index++ {
 		if byteCount += len(matches[index].Encoded); byteCount > maxPageBytes && index >= 2 { // An anchor needs its successor.

@@ -15,10 +15,14 @@ import (
 // maxBranchChecks bounds the segments of one step, which delays an upload.
 const maxBranchChecks = 8
 
+// version3ListingInterval is the time between a gateway's listings of the heights that have only names of format version 3.
+const version3ListingInterval = time.Hour
+
 // branchCheck is the progress of the series of blocks through the doubtful segments.
 type branchCheck struct {
 	checkedSegments map[segment]bool
 	retryAt         time.Time
+	listAt          time.Time
 }
 
 // listDoubtful returns the segments without a name of this branch that overlap another, or that end above storedHeight.
@@ -57,6 +61,7 @@ func (s *series) checkBranches(now time.Time) (hasProgressed bool) {
 		return false
 	} else if s.config.Receipts != nil {
 		storedHeight = source.FindStoredHeight(s.releasedHeight.Load())
+		s.relistVersion3Heights(now)
 	}
 	doubtful := slices.DeleteFunc(s.catalog.listDoubtful(storedHeight), func(listed listedSegment) bool {
 		return check.checkedSegments[listed.segment] || !source.HasHeaderHash(listed.End-1)
@@ -76,6 +81,22 @@ func (s *series) checkBranches(now time.Time) (hasProgressed bool) {
 		check.retryAt = now.Add(scrubRetryInterval)
 	}
 	return len(doubtful) > 0
+}
+
+// relistVersion3Heights finds the objects with which another gateway has superseded abandoned ones since this one's start.
+func (s *series) relistVersion3Heights(now time.Time) {
+	check := &s.branchCheck
+	if now.Before(check.listAt) {
+		return
+	}
+	if !check.listAt.IsZero() { // The start has listed every height.
+		for _, names := range [...]*catalog{s.archive.blocks, s.archive.receipts} {
+			if segments := names.listDoubtful(0); len(segments) > 0 {
+				_ = s.archive.refreshCatalog(names, segments[0].Begin) // Other listings report a failing copy.
+			}
+		}
+	}
+	check.listAt = now.Add(version3ListingInterval)
 }
 
 // findConflictingCopies returns nil as soon as a copy has the headers of this branch.

@@ -71,12 +71,17 @@ func (r *Reader) searchCopies(search func() (foundHeight uint64, err error)) err
 		return errors.Join(slices.Collect(maps.Values(r.skipped))...)
 	}
 	defer func() { r.selectedCopy = nil }()
+	missCount := 0
 	for rank, copyIndex := range r.listCopies() {
 		getPenalty := func() time.Duration { return time.Until(time.Unix(0, r.archive.penaltyEnds[copyIndex].Load())) }
 		wasDegraded := getPenalty() > -failurePenalty
-		if (rank == 0 && copyIndex == firstCopy && r.absences == nil) || (wasDegraded && r.isAbsenceConfirmed()) {
+		switch {
+		case rank == 0 && copyIndex == firstCopy && r.absences == nil && !wasDegraded:
+			missCount++
 			continue
-		} else if wasDegraded {
+		case wasDegraded && r.isAbsenceConfirmed():
+			continue
+		case wasDegraded:
 			r.requestDigests()
 		}
 		if getPenalty() > 0 {
@@ -88,13 +93,19 @@ func (r *Reader) searchCopies(search func() (foundHeight uint64, err error)) err
 			return err
 		} else if !wasDegraded && getPenalty() > -failurePenalty {
 			r.requestDigests()
+		} else if err == nil {
+			missCount++
 		}
 	}
+	r.isGapUnconfirmed = r.absences == nil && missCount < min(RequiredCopies, len(r.archive.config.Copies))
 	if r.absences != nil && !r.isAbsenceConfirmed() {
 		return cmp.Or(r.ctx.Err(), ErrUnconfirmed)
 	}
 	return r.ctx.Err()
 }
+
+// IsGapUnconfirmed reports whether a page was empty while fewer than RequiredCopies responded, so that a copy may have omitted its entries.
+func (r *Reader) IsGapUnconfirmed() bool { return r.isGapUnconfirmed }
 
 // reportOmission schedules the repair of the segment at index, and of its summary.
 func (r *Reader) reportOmission(index int) {

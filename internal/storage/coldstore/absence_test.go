@@ -10,6 +10,7 @@ import (
 
 	"github.com/nalora/nalora/internal/storage/objectstore"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 func (f *fixture) findByID(id protocol.Hash) (*Entry, error) {
@@ -133,4 +134,32 @@ func TestFailedProbeIsRepeatedWithoutARelease(t *testing.T) {
 	require.ErrorIs(t, f.runArchiver(), os.ErrPermission)
 	full.put, f.Now = nil, f.Now.Add(time.Minute)
 	f.requireRelease()
+}
+
+func TestEmptyPageIsUnconfirmedWhileTheOtherCopyFails(t *testing.T) {
+	for name, alteredIndex := range map[string]int{"the first is altered": 0, "the second is altered": 1} {
+		t.Run(name, func(t *testing.T) {
+			f, first, second := newDirectoryFixture(t)
+			f.requireRelease()
+			stores, account := []*faultyStore{first, second}, f.Reference.GetAccount(1).Address
+			reader := f.archive.NewReader(t.Context(), f.Chain, tipHeight)
+			entries, err := reader.ListEntries(account, 1000, 1)
+			require.NoError(t, err)
+			require.Empty(t, entries)
+			require.False(t, reader.IsGapUnconfirmed())
+
+			f.alterObject(stores[alteredIndex], f.archive.receipts.getName(firstSegment), func(frames [][]byte) {
+				frames[directoryFrame] = codec.Encode(&receiptDirectory{})
+			})
+			f.restartNode()
+			f.requireRelease()
+			require.NoError(t, os.RemoveAll(stores[1-alteredIndex].String()))
+			for range 2 {
+				reader = f.archive.NewReader(t.Context(), f.Chain, tipHeight)
+				entries, err = reader.ListEntries(account, 1, 1)
+				require.Empty(t, entries)
+				require.True(t, err != nil || reader.IsGapUnconfirmed())
+			}
+		})
+	}
 }

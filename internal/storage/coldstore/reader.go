@@ -57,6 +57,7 @@ type Reader struct {
 
 	searchedHeight, boundHeight uint64
 	absences                    []copySet // During findEntry, the copies without a match in each of segments.
+	isGapUnconfirmed            bool
 
 	selectedCopy []int         // The only copy to read, or nil.
 	skipped      map[int]error // By the index of the segment.

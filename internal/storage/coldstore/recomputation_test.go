@@ -84,3 +84,22 @@ func TestAbandonedVersion3ObjectsOfStoredHeightsAreSupersededAtOnce(t *testing.T
 		f.uploadWithoutRelease()
 	}
 }
+
+// startGatewayWithoutHistory returns a node that has listed the archive, and has neither checked nor uploaded a segment.
+func (f *fixture) startGatewayWithoutHistory() *fixture {
+	gateway := f.startNode(f.Reference, tipHeight, f.archive.config)
+	gateway.archive.setChain(gateway.Chain)
+	require.NoError(f.t, gateway.archive.refreshCatalog(gateway.archive.blocks, 1))
+	require.NoError(f.t, gateway.archive.refreshCatalog(gateway.archive.receipts, 1))
+	return gateway
+}
+
+func TestRunningGatewayFindsTheSuccessorsOfAbandonedVersion3Objects(t *testing.T) {
+	f, first, second := newDirectoryFixture(t)
+	f.addAbandonedVersion3Objects(time.Second, first, second)
+	gateway := f.startGatewayWithoutHistory()
+	gateway.archiver.series[0].relistVersion3Heights(f.Now)
+	f.uploadWithoutRelease()
+	gateway.archiver.series[0].relistVersion3Heights(f.Now.Add(version3ListingInterval))
+	gateway.requireArchivedHistory()
+}

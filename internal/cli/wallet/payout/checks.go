@@ -119,7 +119,7 @@ func (r *runner) selectFeeLimit() uint64 {
 // computeCost fails unless balance covers the rows at openIndexes and the fees.
 func (r *runner) computeCost(openIndexes []int, balance uint64) (Cost, error) {
 	cost, feeCount := Cost{RowCount: len(openIndexes)}, len(openIndexes)
-	if r.journal.commitment == nil {
+	if r.journal.commitment == nil || r.needsResumptionRecord() {
 		feeCount++
 	}
 	for _, index := range openIndexes {

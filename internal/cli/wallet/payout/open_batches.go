@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/nalora/nalora/protocol"
@@ -52,16 +51,29 @@ func (h *batchHistory) findClosing(batch *commitment) closing {
 	return h.closings[id]
 }
 
-// isRefusedCopy reports whether an earlier batch has the rows of batch and has not withdrawn them, so that batch is refused.
-func (h *batchHistory) isRefusedCopy(batch *commitment) bool {
-	for _, first := range h.commitments {
-		if first.sequence < batch.sequence && first.getRowsText() == batch.getRowsText() && ValidateBatchID(first.getID()) == nil {
-			if end := h.findClosing(&first); end.isDebit || end.sequence == 0 {
-				return true
-			}
+// isRedundantCopy reports whether an earlier batch has the rows of batch, and already refuses the file if that shares one of them. Such
+// a copy is usually refused and so never finishes, but with Options.AllowDuplicates it pays.
+func (f *duplicateFinder) isRedundantCopy(batch *commitment, ignoredIDs []string) bool {
+	for _, first := range f.batches.commitments {
+		if first.sequence >= batch.sequence || first.getRowsText() != batch.getRowsText() || first.isOfSameBatch(batch) ||
+			ValidateBatchID(first.getID()) != nil {
+			continue
+		}
+		end := f.batches.findClosing(&first)
+		isAwaited := end.sequence == 0 && !slices.Contains(ignoredIDs, first.getID()) && !batch.isOvertaking()
+		// An overtaking record can be that of a resumption, which follows some of the batch's rows.
+		if isAwaited || (end.isDebit && !first.isOvertaking() && !f.hasUnpaidRowBetween(first.sequence, end.sequence)) {
+			return true
 		}
 	}
 	return false
+}
+
+// hasUnpaidRowBetween reports whether an entry between the sequence numbers may have rejected or cancelled a row of the file.
+func (f *duplicateFinder) hasUnpaidRowBetween(firstSequence, lastSequence uint64) bool {
+	isBetween := func(sequence uint64) bool { return firstSequence < sequence && sequence < lastSequence }
+	return slices.ContainsFunc(f.batches.cancellationSequences, isBetween) ||
+		slices.ContainsFunc(f.rejections, func(rejected rejection) bool { return isBetween(rejected.sequence) })
 }
 
 // canRetry reports whether rejected can be a row of the batch batchName that is not withdrawn. batchName is empty if it is unknown.
@@ -80,16 +92,20 @@ func (h *batchHistory) canRetry(batchName string, rejected rejection) bool {
 // findOpenBatch returns the newest other batch that may still pay a row of the file, or nil. A commitment does not reveal its rows,
 // so only the receipt of its closing key proves that the account's entries have all of them.
 func (f *duplicateFinder) findOpenBatch(ignoredIDs []string) (newest *openBatch) {
-	// A batch that has sent payments was accepted before. A later one waits for it, unless its user has stated that it is not running.
+	// A batch that has sent payments was accepted before. A later one waits for it, unless it ignores it or sees no record of it.
 	history, isAccepted := &f.batches, f.journal.hasSentPayments()
 	for other, name := range f.listOtherBatches(func(other commitment, isEarlier bool) bool {
-		return (isEarlier && !isAccepted) || (!isEarlier && f.isResumed && strings.HasSuffix(other.reference, overtakingSuffix))
+		if isEarlier {
+			return !isAccepted
+		}
+		return f.isResumed && (other.isOvertaking() || f.mayBeOutsideWindow(other.time, other.sequence))
 	}) {
 		if id := other.getID(); ValidateBatchID(id) != nil || slices.Contains(ignoredIDs, id) || f.isDisjoint[name] {
 			continue
 		}
 		end := history.findClosing(&other)
-		isOpen := end.sequence == 0 && !history.isRefusedCopy(&other) || slices.ContainsFunc(f.rejections, func(rejected rejection) bool {
+		isUnfinished := end.sequence == 0 && !f.isRedundantCopy(&other, ignoredIDs)
+		isOpen := isUnfinished || slices.ContainsFunc(f.rejections, func(rejected rejection) bool {
 			return other.sequence < rejected.sequence && rejected.sequence <= end.sequence && history.canRetry(name, rejected)
 		})
 		if isOpen && (newest == nil || newest.sequence < other.sequence) {

@@ -147,3 +147,60 @@ func TestIgnoredBatchDoesNotResumeBesideTheLaterOne(t *testing.T) {
 	requireRun(t, vfs.NewMem(), june, ledger, payout.Options{}, 1, "")
 	requireRun(t, vfs.NewMem(), may, ledger, payout.Options{}, 0, resemblance)
 }
+
+// interruptRun leaves the batch of file with its record and without a receipt of a row, and returns its ID.
+func interruptRun(t *testing.T, file *payout.File, ledger *mockLedger, options payout.Options) (batchID string) {
+	ledger.setStatus(client.StatusUnknown)
+	requireRun(t, vfs.NewMem(), file, ledger, options, 0, "")
+	ledger.setStatus(client.StatusSettled)
+	return regexp.MustCompile(` (\w{16})( \+)?$`).FindStringSubmatch(string(ledger.entries[len(ledger.entries)-1].Reference))[1]
+}
+
+func TestBatchThatIgnoresAnotherAfterItsRecordIsAwaited(t *testing.T) {
+	ledger, may, june := newMockLedger(), buildFile("may", "1 power", "5 rent"), buildFile("june", "2 water", "5 rent")
+	options := payout.Options{IgnoredBatchIDs: []string{interruptRun(t, may, ledger, payout.Options{})}}
+	interruptRun(t, june, ledger, payout.Options{AllowDuplicates: true}) // Its record has no mark, as after a race with may.
+	for range 2 {
+		interruptRun(t, june, ledger, options)
+	}
+	requireRun(t, vfs.NewMem(), may, ledger, payout.Options{}, 0, unfinishedBatch)
+	require.Len(t, ledger.entries, 3, "june repeats its record once")
+	requireRun(t, vfs.NewMem(), june, ledger, options, 2, "")
+	requireRun(t, vfs.NewMem(), may, ledger, payout.Options{}, 0, resemblance)
+}
+
+func TestCopyThatAllowsDuplicatesIsAwaited(t *testing.T) {
+	may, mayCopy, rent := buildFile("may", "5 rent", "9 water"), buildFile("copy", "5 rent", "9 water"), buildFile("rent", "5 rent")
+	t.Run("the original is ignored", func(t *testing.T) {
+		ledger := newMockLedger()
+		options := payout.Options{IgnoredBatchIDs: []string{interruptRun(t, may, ledger, payout.Options{})}}
+		interruptRun(t, mayCopy, ledger, payout.Options{AllowDuplicates: true})
+		requireRun(t, vfs.NewMem(), rent, ledger, options, 0, unfinishedBatch)
+	})
+	t.Run("the original has withdrawn the row", func(t *testing.T) {
+		disk, ledger := vfs.NewMem(), newMockLedger()
+		ledger.decideStatus = func() client.Status {
+			ledger.setStatus(client.StatusSettled)
+			return client.StatusRejected
+		}
+		requireRun(t, disk, may, ledger, payout.Options{}, 1, "")
+		requireRun(t, disk, may, ledger, payout.Options{Withdraw: true}, 0, "")
+		interruptRun(t, mayCopy, ledger, payout.Options{AllowDuplicates: true})
+		requireRun(t, disk, rent, ledger, payout.Options{}, 0, unfinishedBatch)
+	})
+}
+
+func TestBatchOlderThanTheWindowDoesNotRunBesideAnother(t *testing.T) {
+	may, july := buildFile("may", "1 power", "5 rent"), buildFile("july", "2 water", "5 rent")
+	for _, files := range [][2]*payout.File{{may, july}, {july, may}} {
+		synctest.Test(t, func(t *testing.T) {
+			ledger, options := newMockLedger(), payout.Options{IsBatchExplicit: true}
+			interruptRun(t, may, ledger, options)
+			time.Sleep(payout.DefaultDuplicateWindow + time.Hour)
+			interruptRun(t, files[0], ledger, options)
+			requireRun(t, vfs.NewMem(), files[1], ledger, options, 0, unfinishedBatch)
+			requireRun(t, vfs.NewMem(), files[0], ledger, options, 2, "")
+			requireRun(t, vfs.NewMem(), files[1], ledger, options, 0, resemblance)
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package payout
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -26,6 +27,8 @@ type batchHistory struct {
 	lastPaymentTime protocol.Timestamp
 	// closings has the receipts of all keys by the batch ID that each would close. The search reads them before their commitments.
 	closings map[[batchIDBytes / 2]byte]closing
+
+	cancellationSequences []uint64
 }
 
 func newBatchHistory() batchHistory {
@@ -43,6 +46,7 @@ func (h *batchHistory) addEntry(entry *protocol.Receipt) {
 	h.closings[[batchIDBytes / 2]byte(entry.PaymentKey[:])] = closing{entry.Sequence, entry.Kind == protocol.ReceiptDebit}
 	if entry.Kind == protocol.ReceiptCancelled {
 		h.isCancelled[entry.PaymentKey] = true
+		h.cancellationSequences = append(h.cancellationSequences, entry.Sequence)
 	} else if entry.Counterparty == entry.Account && strings.HasPrefix(string(entry.Reference), commitmentPrefix) {
 		h.commitments[entry.PaymentKey] = *newCommitment(entry)
 	}
@@ -70,14 +74,18 @@ func (f *duplicateFinder) listOtherBatches(isSelected func(other commitment, isE
 	for _, journalName := range journal.catalog.listJournalsSince(f.start) {
 		knownNames = append(knownNames, getBatchName(journalName))
 	}
-	names := map[protocol.PaymentKey]string{}
+	names, namesByID := map[protocol.PaymentKey]string{}, map[string]string{}
 	for _, name := range knownNames {
-		names[history.hashKey(deriveCommitmentKey(name))] = name
+		key := history.hashKey(deriveCommitmentKey(name))
+		names[key] = name
+		if first := history.commitments[key]; first.getID() != "" {
+			namesByID[first.getID()] = name // For the records of its resumptions.
+		}
 	}
 	selected := map[commitment]string{}
 	for key, other := range history.commitments {
-		if key != ownKey && isSelected(other, !isListed || other.sequence < own.sequence) {
-			selected[other] = names[key]
+		if key != ownKey && !other.isOfSameBatch(&own) && isSelected(other, !isListed || other.sequence < own.sequence) {
+			selected[other] = cmp.Or(names[key], namesByID[other.getID()])
 		}
 	}
 	return selected

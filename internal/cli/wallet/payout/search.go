@@ -113,6 +113,11 @@ func (r *runner) completeSearch(ctx context.Context, isResumed bool) error {
 	if err := r.extendSearch(ctx, r.journal.commitment.sequence); err != nil {
 		return err
 	}
+	if r.needsResumptionRecord() {
+		if err := r.recordResumption(ctx); err != nil {
+			return err
+		}
+	}
 	if isResumed {
 		return r.awaitEarlierBatches(ctx, r.blockTime.Add(r.MaxClockError))
 	}
