@@ -11,3 +11,5 @@
 **Cost.** None. A wrong summary that version 3 wrote for a group whose objects it has also replaced stays in use until `summaries/` is deleted.
 
 **Test.** `TestBranchesShareAnArchiveWithoutReplacingObjects`, in which the second branch looks up its payments beside the first one's summaries.
+
+The case that first showed it now passes `--lost-archive` to the ceremony, which otherwise refuses to revert archived blocks. So adapted, it fails at 48128eb and passes with the fix.

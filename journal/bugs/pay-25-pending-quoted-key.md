@@ -13,3 +13,5 @@ A proxy with a new state directory cannot know of its predecessor. Delaying the 
 **Cost.** The refusal takes up to 1 s on an idle shard.
 
 **Test.** `TestAmbiguousKeyIsNotRefusedWhileItsPaymentCanBePending` in `internal/cli`.
+
+The case that first showed it needed no change, only the program of version 2 beside the tested one. It fails at 48128eb and passes with the fix.

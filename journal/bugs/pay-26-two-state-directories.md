@@ -11,3 +11,5 @@
 **Cost.** The upgrade reads the account's stored history once. It cannot see payments that every gateway has deleted, so after a retention it refuses each key that would become `not_executed`, until that key is cancelled.
 
 **Test.** `TestKeyIsAmbiguousIfAnEqualPaymentHasExecutedUnderAnotherNonce` in the proxy.
+
+The case that first showed it now follows the refusal: it upgrades the other directory, and then repeats the first. So adapted, it fails at 48128eb and passes with the fix.

@@ -9,3 +9,5 @@
 **Cost.** Up to 1 s more in a stall, and up to 2 s without a report.
 
 **Test.** `TestStatusIgnoresLaggingGateway` and `TestStatusFollowsNoRedirect` in `internal/cli`.
+
+The case that first showed it now has four gateways at a private address, because `genesis` refuses its three at `0.0.0.0`. So adapted, it fails at 48128eb and passes with the fix.
