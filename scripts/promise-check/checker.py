@@ -511,14 +511,15 @@ class Checker:
                         "CONTROL", f"resolution {event['nonce']} had {event['success_count']} successful submissions")
 
     def check_staking(self) -> None:
-        """A staking command succeeds only if its key has a debit, and fails only by its timeout or a rejection."""
+        """A staking command succeeds only if its key has a debit, and otherwise reports that debit unless the gateways are unavailable."""
         for event in self.events["staking"]:
             address = bytes.fromhex(event["address"])
             key_hash = hash_payment_key(address, event["key"].encode())
             entries = [entry for entry in self.statements[address] if entry.payment_key == key_hash]
             is_executed = [entry.kind for entry in entries] == [DEBIT]
             self.counts[f"staking commands with exit code {event['exit_code']}"] += 1
-            self.expect(is_executed == (event["exit_code"] == 0 or "which is settled" in event["output"]),
+            is_confirmed = event["exit_code"] == 0 or "which is settled" in event["output"]
+            self.expect(is_executed == is_confirmed or not is_confirmed and "unavailable: " in event["output"],
                         "STAKING-ERROR" if is_executed else "STAKING",
                         f"{event['key']} has entries of the kinds {[e.kind for e in entries]}: {event['output']!r}")
             self.expect(not is_executed or event["verb"] != "bond" or entries[0].amount == event["amount"], "STAKING",
