@@ -25,7 +25,9 @@ func TestAuditFindsDamagedReceipts(t *testing.T) {
 	_, output, err := user.tryCommand("audit", "net/gateway-0-0/config.toml")
 	require.Error(t, err)
 	require.Contains(t, output, "stored data is damaged: the receipts")
-	// Without a sync marker it is a torn write, which the next start replaces from the blocks above the checkpoint.
+	// Without a sync marker, and without an index that covers the blocks, it is a torn write. The next start replaces it from the
+	// blocks above the checkpoint. Which blocks the first flush of the index covered depends on timing.
+	require.NoError(t, os.RemoveAll(user.joinPath("net/gateway-0-0/data/archive/index")))
 	require.NoError(t, os.WriteFile(paths[0], []byte("damaged"), 0o600))
 	require.Contains(t, user.runCommand("audit", "net/gateway-0-0/config.toml"), "Not checked in shard 0: the receipts of")
 }

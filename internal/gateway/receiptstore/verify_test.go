@@ -1,6 +1,7 @@
 package receiptstore
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,5 +40,17 @@ func TestVerifyFilesReportsDamageUntilItsBlockIsStoredAgain(t *testing.T) {
 		for _, result := range source.Results[1:] {
 			assert.Equal(t, result.Version.Header.Receipts, trees[result.Version.Header.Height])
 		}
+	}
+}
+
+func TestVerifyFilesReportsALostLogOnlyIfTheIndexCoversIt(t *testing.T) {
+	for receiptCount, expected := range map[int]error{10: nil, 300: store.ErrDamaged} { // 300 receipts make a flush due.
+		disk := vfs.NewMem()
+		opened := openStore(t, disk)
+		addResults(opened, buildChain(t, receiptCount).Results[1:]...)
+		require.NoError(t, errors.Join(opened.Sync(), opened.Close()))
+		emptied, err := disk.Create(storetest.ListFiles(t, disk, "archive/receipts")[0], vfs.WriteCategoryUnspecified)
+		require.NoError(t, errors.Join(err, emptied.Close()))
+		require.ErrorIs(t, VerifyFiles(t.Context(), disk, "archive", func(uint64, protocol.Tree) error { return nil }), expected)
 	}
 }
