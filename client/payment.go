@@ -43,7 +43,7 @@ func (a *Account) PayWithCallbacks(ctx context.Context, payment Payment, callbac
 	return pending.awaitResult(ctx)
 }
 
-// SubmitPayment is Pay without the wait for the result. It blocks while 8,192 of the account's payments
+// SubmitPayment is Pay without the wait for the result. It blocks while 32,768 of the account's payments
 // have no receipt yet. After an error nothing was sent, and no callback runs.
 func (a *Account) SubmitPayment(ctx context.Context, payment Payment, callbacks Callbacks) error {
 	_, err := a.newSettlement(protocol.KindTransfer, payment).start(ctx, callbacks)

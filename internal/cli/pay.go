@@ -77,7 +77,8 @@ The exit code is 0 only if every row is settled, or with --withdraw if every unp
 	options.wallet.addFlags(command)
 	addInputFlags(command, &options.file)
 	flags := command.Flags()
-	flags.StringVarP(&options.outputPath, "output", "o", "", "the results `file` (default BATCH.results.csv, in the directory of FILE)")
+	flags.StringVarP(&options.outputPath, "output", "o", "",
+		"the results `file` (default: may.results.csv beside may.csv, or NAME.results.csv with --batch NAME)")
 	flags.StringVar(&options.batchName, "batch", "",
 		"the `name` of this payout; a name has one set of rows, and pays each once (default: the name of FILE)")
 	flags.Uint64Var(&options.maxFee, "max-fee", 0,

@@ -53,7 +53,7 @@ func newProxyCommand() *cobra.Command {
 		Short: "Serve a wallet's verified payments and balances as plain JSON",
 		Long: `Serve a wallet's verified payments and balances as plain JSON.
 
-Every request carries "Authorization: Bearer TOKEN". Whoever has the token can spend from the wallet.`,
+Every request but /healthz carries "Authorization: Bearer TOKEN". Whoever has the token can spend from the wallet.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return options.runProxy(command) },
 	}

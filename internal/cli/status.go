@@ -50,7 +50,8 @@ func newStatusCommand() *cobra.Command {
 		Use: "status", Short: "Print each shard's newest verified block and committee", Args: cobra.NoArgs,
 		Long: "Print each shard's newest verified block and committee.\n\n" +
 			"The voting stake, the members that do not vote and the conditions are one gateway's report, which is not verified.\n" +
-			"It needs no wallet. The exit code is 0 only if every shard with a gateway in the network file has a recent block.",
+			"It needs no wallet. The exit code is 0 only if every shard with a gateway in the network file has a recent block,\n" +
+			"and that report does not show it without a voting quorum.",
 	}
 	flags := &networkFlags{}
 	flags.addFlags(command)

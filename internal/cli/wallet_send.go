@@ -148,7 +148,8 @@ func announcePayment(ctx context.Context, run walletRun, verb string, payment *c
 func newWalletSendCommand(flags *walletFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use: "send ADDRESS AMOUNT", Short: "Pay AMOUNT minor units and wait for the verified result", Args: cobra.ExactArgs(2),
-		Long: "The exit code is 0 only if the payment is settled. With the same --key, the command is safe to repeat.",
+		Long: "The exit code is 0 only if the payment is settled. With the same --key, the command is safe to repeat.\n" +
+			"Without --valid-for, it signs an expired payment again until --timeout.",
 	}
 	parsePayment := addPaymentFlags(command)
 	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) error {
