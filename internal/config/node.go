@@ -87,9 +87,6 @@ func NewNode(shard protocol.ShardID) *Node {
 	}
 }
 
-// LockFileName is the file that a node creates and locks in its data and signer directories. It stays after the node has stopped.
-const LockFileName = "node.lock"
-
 // Load reads the file at path, applies the defaults and validates the result.
 func Load(path string) (*Node, error) {
 	node := NewNode(protocol.MaxShards)

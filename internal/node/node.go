@@ -114,10 +114,10 @@ func (n *Node) loadIdentity(context.Context) (err error) {
 // lockDirectories keeps a second process from appending to the same block log or vote log.
 func (n *Node) lockDirectories(context.Context) error {
 	for _, path := range []string{n.Config.SignerDirectory, n.Config.DataDirectory} {
-		if err := store.MakeDirectory(vfs.Default, path); err != nil {
+		if err := store.MakeRootDirectory(vfs.Default, path); err != nil {
 			return err
 		}
-		lock := flock.New(filepath.Join(path, config.LockFileName))
+		lock := flock.New(filepath.Join(path, store.LockFileName))
 		if isLocked, err := lock.TryLock(); err != nil {
 			return fmt.Errorf("lock directory %s: %w", path, err)
 		} else if !isLocked {

@@ -11,13 +11,33 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// MakeDirectory creates directory and its missing parents with mode 0700, and makes their entries
+// LockFileName is the file that a node creates and locks in its data and signer directories, after MakeRootDirectory at each start.
+// It stays after the node has stopped.
+const LockFileName = "node.lock"
+
+// MakeRootDirectory creates directory and its missing parents with mode 0700, and makes their entries
 // durable. It also syncs parents that exist, because their creator may have failed to.
+func MakeRootDirectory(fileSystem vfs.FS, directory string) error {
+	return makeDirectoryBelow(fileSystem, directory, func(string) bool { return false })
+}
+
+// MakeDirectory is MakeRootDirectory, but syncs nothing above a directory with LockFileName, whose entry is durable.
+// A sync of a directory that other programs write to also waits for their data.
 func MakeDirectory(fileSystem vfs.FS, directory string) error {
+	return makeDirectoryBelow(fileSystem, directory, func(path string) bool {
+		_, err := fileSystem.Stat(fileSystem.PathJoin(path, LockFileName))
+		return err == nil
+	})
+}
+
+func makeDirectoryBelow(fileSystem vfs.FS, directory string, isDurable func(path string) bool) error {
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
 	for parent := fileSystem.PathDir(directory); parent != directory; directory, parent = parent, fileSystem.PathDir(parent) {
+		if isDurable(directory) {
+			break
+		}
 		err := SyncDirectory(fileSystem, parent)
 		if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
 			break // This process cannot have created an entry here or above.

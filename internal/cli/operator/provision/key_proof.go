@@ -11,6 +11,7 @@ import (
 	"github.com/nalora/nalora/internal/config/genesis"
 	"github.com/nalora/nalora/internal/core/consensus"
 	"github.com/nalora/nalora/internal/node/keys"
+	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -38,7 +39,7 @@ func ProveKeys(settings *config.Node, owner protocol.Address, needsNewKey bool) 
 // isUnused reports whether the signer directory is as `init` left it, and no committee has had its consensusKey. Any other key may
 // belong to a validator that retired while it was stopped, and is then erased at the next start. A restored backup lacks the vote log.
 func isUnused(settings *config.Node, loaded *protocol.Genesis, consensusKey protocol.PublicKey) bool {
-	_, lockErr := os.Stat(filepath.Join(settings.SignerDirectory, config.LockFileName))
+	_, lockErr := os.Stat(filepath.Join(settings.SignerDirectory, store.LockFileName))
 	_, logErr := os.Stat(filepath.Join(settings.SignerDirectory, consensus.LogFileName))
 	isInGenesis := func(shard protocol.GenesisShard) bool {
 		return slices.ContainsFunc(shard.Validators, func(validator protocol.GenesisValidator) bool {

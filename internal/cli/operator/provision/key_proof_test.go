@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/cli/operator/provision"
-	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/core/consensus"
 	"github.com/nalora/nalora/internal/node/keys"
+	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -48,7 +48,7 @@ func TestProofOfAFormerValidatorSurvivesTheErasureOfItsOldKey(t *testing.T) {
 				vfs.Default, settings.SignerDirectory, protocol.GeneratePrivateKey(), protocol.GeneratePrivateKey()))
 		}
 		if test.hasRun {
-			require.NoError(t, os.WriteFile(filepath.Join(settings.SignerDirectory, config.LockFileName), nil, 0o600))
+			require.NoError(t, os.WriteFile(filepath.Join(settings.SignerDirectory, store.LockFileName), nil, 0o600))
 		}
 		if test.isRestored {
 			require.NoError(t, os.RemoveAll(filepath.Join(settings.SignerDirectory, consensus.LogFileName)))
