@@ -123,14 +123,17 @@ func TestReceiptsOfARemovedArchiveHaveNotExpired(t *testing.T) {
 		archiveStart   uint64
 		age, retention time.Duration
 		isExpired      bool
+		hasMarker      bool // Format version 4 has run with the former retention.
 	}{
+		"an old archive of version 3":      {age: 2 * minRetention},
+		"the same, and now a retention":    {age: 2 * minRetention, retention: longRetention},
 		"an archive":                       {archiveStart: 1, age: 2 * minRetention},
 		"an archive of version 3":          {age: time.Hour},
 		"version 3, and now a retention":   {age: time.Hour, retention: minRetention},
-		"a retention that was raised":      {age: 2 * minRetention, retention: longRetention, isExpired: true},
+		"a retention that was raised":      {age: 2 * minRetention, retention: longRetention, hasMarker: true, isExpired: true},
 		"an archive, and now a retention":  {archiveStart: 1, age: time.Hour, retention: longRetention},
 		"an archive, and then a retention": {archiveStart: 1, age: 2 * minRetention, retention: minRetention, isExpired: true},
-		"a retention that was removed":     {age: 2 * minRetention, isExpired: true},
+		"a retention that was removed":     {age: 2 * minRetention, hasMarker: true, isExpired: true},
 	} {
 		network := ledgertest.NewNetwork(ledgertest.Options{})
 		source := network.NewChain(t, 0)
@@ -140,13 +143,20 @@ func TestReceiptsOfARemovedArchiveHaveNotExpired(t *testing.T) {
 		node := chaintest.NewNode(t, source, chain.Config{Retention: time.Microsecond, Limits: chain.Limits{CheckpointBlocks: 2}})
 		node.AdvanceToTip()
 		require.NoError(t, errors.Join(node.SaveArchiveStart(chain.ArchivedReceipts, test.archiveStart), node.Close()))
+		if test.hasMarker {
+			former, err := openStorage(node.Config, receiptstore.Config{}, nil)
+			require.NoError(t, err)
+			former.expiryLimit.loadMarker(network.Genesis.Time.Time().Add(test.age), former.chain, &node.Config)
+			require.NoError(t, former.close())
+		}
 		node.Config.Retention = test.retention
 		reopened, err := openStorage(node.Config, receiptstore.Config{}, nil)
 		require.NoError(t, err)
 		for _, result := range source.Results[reopened.chain.GetFirstHeight():] {
 			follower.StoreReceipts(reopened.receipts, result)
 		}
-		reopened.expiryLimit.height = computeExpiryLimit(network.Genesis.Time.Time().Add(test.age), reopened.chain, test.retention)
+		now := network.Genesis.Time.Time().Add(test.age)
+		reopened.expiryLimit.height = reopened.expiryLimit.computeHeight(now, reopened.chain, test.retention)
 		reopened.expiryLimit.firstHeight, reopened.expiryLimit.validUntil = reopened.chain.GetFirstHeight(), time.Now().Add(time.Hour)
 		_, err = reopened.receipts.NewReader(8).FindByID(protocol.Hash{1})
 		require.ErrorIs(t, err, receiptstore.ErrIncomplete, name)

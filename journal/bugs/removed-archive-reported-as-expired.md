@@ -11,7 +11,8 @@ so a gateway without a record, whatever its retention, requires that block to be
 
 **Cost.** Payouts whose search reaches those entries are refused until the archive is configured again, or with `--allow-duplicates`.
 
-**Left.** An archive that only version 3 has used, and whose gateways store more than two days, still reads as expired (`TestKnownIssueRemovedVersion3ArchiveReadsAsExpired`).
-No record tells it from a retention that was removed. A client that refused whenever expired entries may be in its window would also refuse every payout under a retention below 45 days; that was not built.
+**An archive that only version 3 has used** still read as expired once the gateways stored over two days, because no record tells it from a retention that was removed. Now deleted history has expired
+only if the configured retention explains it, or did at an earlier start of version 4, which the file `no-unrecorded-archive` records. Otherwise it reads as an outage, and the gateway logs the cause and both ways out.
+The cost falls on a gateway whose retention was raised or removed under version 3: its operator must create that file.
 
 **Test.** `TestReceiptsOfARemovedArchiveHaveNotExpired`.
