@@ -15,6 +15,7 @@ type AmountColumn struct {
 	// RoundedLines has the lines whose amount is a workbook's displayed number, and not its more precise value.
 	RoundedLines []int
 
+	table       *Table
 	format      AmountFormat
 	columnIndex int
 	currency    currencyChecker
@@ -23,6 +24,7 @@ type AmountColumn struct {
 	hasNumbers      map[rowShape]bool
 	isRagged        bool // Some row has more or fewer fields than the header.
 	otherCurrencies []*otherCurrency
+	derivedColumns  []*derivedColumn
 	checksDisplay   bool
 	hasZeroGroup    bool // Some amount is followed by 000.
 }
@@ -45,8 +47,8 @@ type rowShape struct {
 func NewAmountColumn(table *Table, columnIndex int, format AmountFormat, currency protocol.Currency) (*AmountColumn, error) {
 	format.hasNoMinorUnit = currency.Code != "" && currency.Decimals == 0
 	column := &AmountColumn{
-		format: format, columnIndex: columnIndex, currency: currencyChecker{network: currency},
-		hasNumbers: map[rowShape]bool{}, checksDisplay: table.checksDisplay,
+		table: table, format: format, columnIndex: columnIndex, currency: currencyChecker{network: currency},
+		hasNumbers: map[rowShape]bool{}, checksDisplay: table.checksDisplay, derivedColumns: listDerivedColumns(table, columnIndex),
 	}
 	heading := table.GetHeading(columnIndex)
 	if err := column.checkHeading(heading, table.checksDisplay); err != nil {
@@ -73,6 +75,7 @@ func (c *AmountColumn) checkMajorUnit(name string) error {
 // ReadAmount returns the amount of row in minor units, which can be 0. Call CheckRows after the last row.
 func (c *AmountColumn) ReadAmount(row Row) (amount uint64, err error) {
 	c.recordOtherCurrencies(row)
+	c.recordDerivedColumns(row)
 	text, sheet := row.Cells[c.columnIndex], row.table.source.sheet
 	if sheet != nil {
 		fieldIndex := row.table.fieldIndexes[c.columnIndex]

@@ -7,12 +7,14 @@ var (
 	// payableHeadingPattern matches the headings of numbers that somebody could take for the amount, unless
 	// componentHeadingPattern shows that they are a term of its calculation, a date or an identifier.
 	payableHeadingPattern = regexp.MustCompile(`(?i)amount|amt|betrag|montant|import[eo]|bedrag|valor|kwota|total|sum|zahlung|pay|` +
+		`zahlen|[uü]e?berweis|betalen|paga[rz]|zap[łl]at|wyp[łl]at|l[ií]quido|r[ée]gler|` +
+		`(^|[^\pL])((un)?paid|open|offen|openstaand|send|solde|saldo|rest[eo]?|restante|pendiente)($|[^\pL])|` +
 		`(^|[^\pL])(net|due|final|owed|owing|outstanding|remaining|balance|transfer|take.?home|value|` +
 		`after|actual|disburs|remit|corrected|adjusted|revised|approved)`)
-	componentHeadingPattern = regexp.MustCompile(`^(total)?(gross|brutto|base|basic|tax|vat|fee|deduction|discount)s?` +
+	componentHeadingPattern = regexp.MustCompile(`^(total)?(gross|brutto|base|basic|tax|vat|fee|deduction|discount|bonus|overtime)s?` +
 		`(amount|amt|betrag|pay)?$|` +
-		`^(pay(ee|er|roll|slip))(id|no|nr|number|code)?$|^(pay(ment|out|roll)?|transfer|due|value|total|net)` +
-		`(date|period|week|month|year|run|id|no|nr|number|code|grade|terms|rate|hours|days)$`)
+		`^(pay(ee|er|roll|slip))(id|no|nr|number|code)?$|^(pay(ment|out|roll)?|transfer|due|value|total|net|paid|open|send)` +
+		`(on|at|by|date|period|week|month|year|run|id|no|nr|number|code|grade|terms|rate|hours|days)$`)
 	addressPattern = regexp.MustCompile(`(?i)nal1[a-z0-9]{8}`)
 )
 

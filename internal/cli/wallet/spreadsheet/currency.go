@@ -20,7 +20,8 @@ var (
 	amountWords        = []string{"amount", "amt", "betrag", "montant", "importe", "importo", "bedrag", "valor", "kwota"}
 	// qualifierWords leave the meaning of an amount's heading unchanged, as "gross" or "tax" would not.
 	qualifierWords = []string{"payment", "payout", "transfer", "net", "total", "to", "pay", "payable", "due", "in", "unit", "units"}
-	minorUnitWords = []string{minorUnit, "cent", "cents", "pence"}
+	minorUnitWords = strings.Fields(minorUnit + " cent cents pence eurocent eurocents centime centimes centen centavos céntimos centimos " +
+		"centesimi grosze groszy groszach rappen")
 )
 
 // IsAmountHeading reports whether heading names the amount of a payment, as "Amount (EUR)" does. currencyCode is the network's.

@@ -18,6 +18,8 @@ const (
 	currencyAdvice      = "if it is not that of the amounts, remove it, or pass --currency-column with the right column or " + NoColumn
 	// maxCurrencyBytes is the length of the longest name that parseCurrency accepts.
 	maxCurrencyBytes = 12
+	// maxStatementBytes bounds the cells that normalizeUnitStatement reads.
+	maxStatementBytes = 48
 )
 
 var (
@@ -34,6 +36,13 @@ var (
 	}
 	// ambiguousCodes are also words, names or abbreviations. In a note they count only as a whole cell, or by titleCurrencyPattern.
 	ambiguousCodes = strings.Fields("ALL AMD ANG BAM BOB CUP GEL MAD MOP PEN PHP RON SOS TOP TRY")
+	// noteHeadingPattern matches the heading of a column in which a single cell can state a unit.
+	noteHeadingPattern = regexp.MustCompile(`(?i)^$|note|comment|remark|memo|info|unit|scale|einheit|bemerkung|notiz|hinweis`)
+	// personalNamePattern matches capitalized words that are no plural of a unit, such as Yuan or Franc Sterling.
+	personalNamePattern = regexp.MustCompile(`^(\p{Lu}\p{Ll}*[^\P{Ll}s] ?)+$`)
+	titlePhrasePattern  = regexp.MustCompile(`(?i)\b(in|en|amounts)\b`)
+	// fillerWords can accompany a unit in a text that only states it.
+	fillerWords = strings.Fields("all amount amounts value values figures are is in of us paid pay alle betrag beträge montant montants en")
 	// absentValuePattern matches a cell that states no currency.
 	absentValuePattern = regexp.MustCompile(`(?i)\d|^(\PL*|n/?\.?a\.?|none|no|yes|same)$`)
 )
@@ -50,8 +59,10 @@ var getCurrentCodes = sync.OnceValue(func() (codes []string) {
 type otherCurrency struct {
 	fieldIndex int
 	isNamed    bool // Its heading has a word for currency, so it stays one despite other text.
+	isNotes    bool // It stays one too, because a single cell can state a unit.
+	isFilled   bool
 	checker    *currencyChecker
-	err        error // Of the first foreign currency.
+	err        error // Of the first foreign currency or unit.
 }
 
 // parseCurrency returns the code or sign that word stands for, or "".
@@ -104,7 +115,8 @@ func (c *AmountColumn) checkNote(cells []string) error {
 			})))
 		_, codeErr := currency.ParseISO(word)
 		switch {
-		case slices.Contains(noteScaleWords, lower):
+		case slices.Contains(noteScaleWords, lower) ||
+			(slices.Contains(scaleWords, lower) && (previous == "in" || c.currency.parseCurrency(previous) != "")):
 			return fmt.Errorf("%q can scale the amounts; write them in full, and remove it", word)
 		case c.format.Decimals > 0 && slices.Contains(minorUnitWords, lower) && previous != "per" &&
 			(lower != minorUnit || previous == "in"):
@@ -130,8 +142,10 @@ func (c *AmountColumn) DetectOtherCurrencies(table *Table) error {
 	}
 	for index := range table.fieldCount {
 		if !slices.Contains(table.fieldIndexes, index) && !table.source.sheet.isColumnHidden(index) {
-			isNamed := currencyColumnPattern.MatchString(getCell(table.header.cells, index))
-			c.otherCurrencies = append(c.otherCurrencies, &otherCurrency{fieldIndex: index, isNamed: isNamed})
+			heading := getCell(table.header.cells, index)
+			c.otherCurrencies = append(c.otherCurrencies, &otherCurrency{
+				fieldIndex: index, isNamed: currencyColumnPattern.MatchString(heading), isNotes: noteHeadingPattern.MatchString(heading),
+			})
 		}
 	}
 	for _, title := range table.source.sample {
@@ -146,6 +160,28 @@ func (c *AmountColumn) DetectOtherCurrencies(table *Table) error {
 	return nil
 }
 
+// normalizeUnitStatement returns text in the form of a note if it only states a unit, as "usd" and "All amounts in cents" do.
+// Otherwise it returns "".
+func (c *AmountColumn) normalizeUnitStatement(text string) string {
+	if len(text) > maxStatementBytes {
+		return ""
+	}
+	var units []string
+	for _, word := range headingWordPattern.FindAllString(text, -1) {
+		switch lower, upper := strings.ToLower(word), strings.ToUpper(word); {
+		case slices.Contains(fillerWords, lower):
+		case slices.Contains(getCurrentCodes(), upper) && !slices.Contains(ambiguousCodes, upper):
+			units = append(units, upper)
+		case slices.Contains(noteScaleWords, lower), slices.Contains(scaleWords, lower) && word != text,
+			slices.Contains(minorUnitWords, lower), currencyNames[strings.TrimSuffix(lower, "s")] != "":
+			units = append(units, word)
+		default:
+			return ""
+		}
+	}
+	return strings.Join(units, " ")
+}
+
 func (c *AmountColumn) recordOtherCurrencies(row Row) {
 	if len(c.otherCurrencies) == 0 || !row.HasCell(row.table.isValue) {
 		return
@@ -155,29 +191,49 @@ func (c *AmountColumn) recordOtherCurrencies(row Row) {
 		if cell == "" || cell == "-" {
 			return false
 		}
-		name := c.currency.parseCurrency(cell)
-		if name == "" && other.isNamed && other.err == nil && !absentValuePattern.MatchString(cell) {
-			other.err = fmt.Errorf("line %d: column %s: the currency %.20q is unknown; %s",
-				row.Line, row.table.describeField(other.fieldIndex), cell, currencyAdvice)
+		other.isFilled = true
+		isUnit, err := c.checkOtherCell(other, cell)
+		if err != nil && other.err == nil {
+			other.err = fmt.Errorf("line %d: column %s: %w", row.Line, row.table.describeField(other.fieldIndex), err)
 		}
-		if name == "" || (!other.isNamed && cell != strings.ToUpper(cell)) { // Bob is a name, and BOB a currency.
-			return !other.isNamed
-		}
-		// Until the last row, a column without such a heading can prove to be something else, so it has a checker of its own.
-		if other.checker == nil {
-			other.checker = &currencyChecker{network: c.currency.network, acceptedNames: slices.Clone(c.currency.acceptedNames)}
-		}
-		if err := other.checker.checkName(name); err != nil && other.err == nil {
-			other.err = fmt.Errorf("line %d: column %s: %w; %s", row.Line, row.table.describeField(other.fieldIndex), err, currencyAdvice)
-		}
-		return false
+		return !isUnit && !other.isNamed && !other.isNotes
 	})
+}
+
+// checkOtherCell reports whether cell states a unit, and fails if that is not the unit of the amounts.
+func (c *AmountColumn) checkOtherCell(other *otherCurrency, cell string) (isUnit bool, err error) {
+	// Until the last row, a column can prove to be something else, so it has a checker of its own.
+	if other.checker == nil {
+		other.checker = &currencyChecker{network: c.currency.network, acceptedNames: slices.Clone(c.currency.acceptedNames)}
+	}
+	// Bob is a name, and BOB a currency.
+	if name := c.currency.parseCurrency(cell); name != "" && (other.isNamed || cell == strings.ToUpper(cell)) {
+		if err := other.checker.checkName(name); err != nil {
+			return true, fmt.Errorf("%w; %s", err, currencyAdvice)
+		}
+		return true, nil
+	}
+	if other.isNamed && !absentValuePattern.MatchString(cell) {
+		return false, fmt.Errorf("the currency %.20q is unknown; %s", cell, currencyAdvice)
+	}
+	statement := c.normalizeUnitStatement(cell)
+	if statement == "" || (!other.isNotes && personalNamePattern.MatchString(cell)) {
+		return false, nil
+	}
+	column := AmountColumn{format: c.format, currency: *other.checker}
+	return true, column.checkNote([]string{statement})
 }
 
 // CheckRows makes the checks that need all rows.
 func (c *AmountColumn) CheckRows() (err error) {
 	for _, other := range c.otherCurrencies {
+		heading := getCell(c.table.header.cells, other.fieldIndex)
+		if !other.isFilled && titlePhrasePattern.MatchString(heading) { // A note beside the headings.
+			if noteErr := c.checkNote([]string{heading}); noteErr != nil {
+				other.err = fmt.Errorf("line %d: %w", c.table.header.line, noteErr)
+			}
+		}
 		err = cmp.Or(err, other.err)
 	}
-	return cmp.Or(c.CheckSplitAmounts(), err)
+	return cmp.Or(c.CheckSplitAmounts(), err, c.checkDerivedColumns())
 }
