@@ -22,6 +22,8 @@ import (
 )
 
 const (
+	// signingClockMargin exceeds the time by which the clock of a signing host can be ahead of block time.
+	signingClockMargin = 10 * time.Second
 	// batchIdleTimeout exceeds the time between a batch's commitment and its first payment.
 	batchIdleTimeout = 10 * time.Second
 	// maxClockError is the offset that the client leaves uncorrected, plus the resolution of the dates that reveal it.
@@ -126,6 +128,10 @@ func (o *payOptions) payFile(command *cobra.Command, path string) error {
 		if err := payout.ValidateBatchID(id); err != nil {
 			return fmt.Errorf("--ignore-batch: %w", err)
 		}
+	}
+	o.run.SigningLifetime = client.DefaultValidity + signingClockMargin
+	o.run.OnWait = func() {
+		command.PrintErrf("Waiting %s, until the rows that the ignored batch may have signed have expired.\n", o.run.SigningLifetime)
 	}
 	o.run.DuplicateWindow = time.Duration(o.duplicateDays) * dayDuration
 	o.applyDefaults(command, path)

@@ -37,5 +37,20 @@
   (`TestBatchThatIgnoresAnotherAfterItsRecordIsAwaited`, `TestBatchOlderThanTheWindowDoesNotRunBesideAnother`).
 - **A copy of an earlier batch counted as refused, although `--allow-duplicates` pays it.** It is now skipped only if the original itself refuses a file that shares a row: not if that is ignored,
   or has a rejection or cancellation among its rows (`TestCopyThatAllowsDuplicatesIsAwaited`). A copy that was refused after its commitment then needs `--ignore-batch` too.
-- **Remains:** the entries of a paused batch of version 3 equal those of a finished one, so only a timeout can end the wait, short of refusing every payout for 45 days after the upgrade
-  (`TestKnownIssuePausedVersion3BatchIsOvertaken`).
+
+## A paused batch of version 3
+
+- **Symptom:** it has no closing key, so a run waited only until the account had been idle for 10 s, and then paid a shared row too.
+- **Fix:** its commitment has the digest of its rows. The batch has finished once a prefix of the keyed transfers after it has that digest, with a rejected row and its retry counted once. Otherwise it is
+  unfinished like any other, and `--ignore-batch` takes a prefix of its digest. The idle wait is gone.
+- **Cost:** 56 bytes per keyed transfer in the window. A finished batch with a withdrawn row, or with another keyed payment among its rows, cannot be proved, so for 45 days hosts that did not run it need `--ignore-batch`.
+- **Tests:** `TestPausedBatchOfVersion3IsNotOvertaken`, `TestFinishedBatchesOfVersion3BlockNoPayout`.
+
+## Signed rows of an ignored batch
+
+- **Found by** an independent test of payouts at df4fcc2.
+- **Symptom:** a frozen gateway held rows of a run that had exited. Another host passed `--ignore-batch` as advised, the gateway resumed, and over 1,000 invoices were paid twice.
+- **Cause:** a signing lasts 10 minutes, whether or not its host still runs.
+- **Fix:** the run extends its search until block time is 10 minutes and 10 s past its own start, unless the ignored batch finishes earlier. The newest entry of the batch is no bound, because a resumed run can sign without leaving one.
+- **Cost:** that wait, in each run that passes an ignored batch.
+- **Test:** `TestIgnoredBatchIsPassedOnlyAfterItsSigningsExpire`.

@@ -55,6 +55,14 @@ func (c *commitment) getID() string {
 	return strings.TrimSuffix(id, overtakingSuffix)
 }
 
+// getDisplayedID returns the value for Options.IgnoredBatchIDs. A batch without an ID has a prefix of its digest.
+func (c *commitment) getDisplayedID() string {
+	if id := c.getID(); id != "" || len(c.reference) != len(commitmentPrefix)+2*commitmentDigestBytes {
+		return id
+	}
+	return c.reference[len(commitmentPrefix):][:batchIDBytes]
+}
+
 func formatBatchID(closingKey protocol.PaymentKey) string {
 	return hex.EncodeToString(closingKey[:batchIDBytes/2])
 }
@@ -95,14 +103,24 @@ func deriveCommitmentKey(batchName string) string {
 
 // computeCommitmentReference returns a text that depends on the content and the number of rows, but not on their order.
 func computeCommitmentReference(rows []Row) string {
-	rowDigests := make([][sha256.Size]byte, len(rows))
-	var encoder codec.Codec
+	rowDigests := make([]rowDigest, len(rows))
 	for index := range rows {
-		encoder.Reset(encoder.Buffer()[:0])
-		rows[index].codePayment(&encoder)
-		rowDigests[index] = sha256.Sum256(encoder.Buffer())
+		rowDigests[index] = computeRowDigest(rows[index].Payment)
 	}
-	slices.SortFunc(rowDigests, func(left, right [sha256.Size]byte) int { return bytes.Compare(left[:], right[:]) })
+	return hashRowDigests(rowDigests)
+}
+
+type rowDigest = [sha256.Size]byte
+
+func computeRowDigest(payment Payment) rowDigest {
+	var encoder codec.Codec
+	payment.codePayment(&encoder)
+	return sha256.Sum256(encoder.Buffer())
+}
+
+// hashRowDigests sorts rowDigests, and returns the reference of a commitment without an ID.
+func hashRowDigests(rowDigests []rowDigest) string {
+	slices.SortFunc(rowDigests, func(left, right rowDigest) int { return bytes.Compare(left[:], right[:]) })
 	hash := sha256.New()
 	for index := range rowDigests {
 		hash.Write(rowDigests[index][:])

@@ -39,6 +39,8 @@ type duplicateFinder struct {
 	rejections []rejection // Those that resemble an unpaid row.
 	// isDisjoint has the names of this host's batches of which no row resembles an unpaid row.
 	isDisjoint map[string]bool
+	// hasWithdrawnRow has the names of this host's batches that have withdrawn a row which resembles an unpaid row.
+	hasWithdrawnRow map[string]bool
 	// matches has every match key of those rows, with nil until an earlier payment has that key.
 	matches map[Payment]*earlierPayment
 	// references has those of the rows by their recipient and amount, until corrections has their misreadings.
@@ -58,7 +60,7 @@ func newDuplicateFinder(journal *Journal, unpaidIndexes []int, start protocol.Ti
 		journal: journal, indexes: unpaidIndexes, start: start, rowsText: rowsText,
 		isResumed: journal.commitment != nil, batches: newBatchHistory(), isDisjoint: map[string]bool{},
 		matches: map[Payment]*earlierPayment{}, references: map[Payment][]string{}, corrections: map[Payment]string{},
-		datedRows: map[Payment]string{},
+		datedRows: map[Payment]string{}, hasWithdrawnRow: map[string]bool{},
 	}
 	for _, index := range unpaidIndexes {
 		for _, key := range listMatchKeys(journal.states[index].Payment) {
@@ -120,6 +122,9 @@ func (f *duplicateFinder) searchJournal(journalName string) error {
 	log, err := f.journal.catalog.openJournalLog(journalName, func(state *RowState) {
 		if f.resemblesUnpaidRow(state.Payment) {
 			mayHavePaid[state.rowID] = state.mayHavePaid() && (state.Time == 0 || state.Time >= f.start)
+			if state.Status == StatusWithdrawn {
+				f.hasWithdrawnRow[getBatchName(journalName)] = true
+			}
 		}
 	})
 	if err != nil {

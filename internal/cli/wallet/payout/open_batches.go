@@ -44,8 +44,11 @@ func ValidateBatchID(id string) error {
 	return nil
 }
 
-// findClosing returns the zero value while batch is unfinished. Its ID must be valid.
+// findClosing returns the zero value while batch is unfinished. Its ID must be valid or empty.
 func (h *batchHistory) findClosing(batch *commitment) closing {
+	if batch.getID() == "" {
+		return h.rows.findClosing(batch)
+	}
 	var id [batchIDBytes / 2]byte
 	_, _ = hex.Decode(id[:], []byte(batch.getID()))
 	return h.closings[id]
@@ -90,7 +93,7 @@ func (h *batchHistory) canRetry(batchName string, rejected rejection) bool {
 }
 
 // findOpenBatch returns the newest other batch that may still pay a row of the file, or nil. A commitment does not reveal its rows,
-// so only the receipt of its closing key proves that the account's entries have all of them.
+// so only the result of findClosing proves that the account's entries have all of them.
 func (f *duplicateFinder) findOpenBatch(ignoredIDs []string) (newest *openBatch) {
 	// A batch that has sent payments was accepted before. A later one waits for it, unless it ignores it or sees no record of it.
 	history, isAccepted := &f.batches, f.journal.hasSentPayments()
@@ -100,7 +103,10 @@ func (f *duplicateFinder) findOpenBatch(ignoredIDs []string) (newest *openBatch)
 		}
 		return f.isResumed && (other.isOvertaking() || f.mayBeOutsideWindow(other.time, other.sequence))
 	}) {
-		if id := other.getID(); ValidateBatchID(id) != nil || slices.Contains(ignoredIDs, id) || f.isDisjoint[name] {
+		if id := other.getDisplayedID(); ValidateBatchID(id) != nil || slices.Contains(ignoredIDs, id) || f.isDisjoint[name] {
+			continue
+		}
+		if other.getID() == "" && f.hasWithdrawal(name) { // A cancellation does not reveal its row, so findClosing would fail.
 			continue
 		}
 		end := history.findClosing(&other)
@@ -115,15 +121,10 @@ func (f *duplicateFinder) findOpenBatch(ignoredIDs []string) (newest *openBatch)
 	return newest
 }
 
-// isBatchWithoutIDActive reports whether another host may still be sending, at blockTime, the rows of a recent batch that has no
-// closing key. Only an idle account suggests that such a batch has ended.
-func (f *duplicateFinder) isBatchWithoutIDActive(blockTime protocol.Timestamp, idleTimeout time.Duration) bool {
-	for other, name := range f.listEarlierBatches() {
-		if other.getID() == "" && name == "" && blockTime < other.time.Add(maxBatchDuration) {
-			return blockTime < f.batches.lastPaymentTime.Add(idleTimeout)
-		}
-	}
-	return false
+// hasWithdrawal reports whether the file is a follow-up of the batch batchName, or this host has withdrawn a row of that batch which
+// resembles one of the file.
+func (f *duplicateFinder) hasWithdrawal(batchName string) bool {
+	return f.hasWithdrawnRow[batchName] || slices.Contains(listParentBatchNames(f.journal.batchName), batchName)
 }
 
 func (b *openBatch) describeRefusal(path string) error {
@@ -132,10 +133,14 @@ func (b *openBatch) describeRefusal(path string) error {
 		name = fmt.Sprintf("the batch %q", b.name)
 	}
 	state, advice := "has not finished", "Let it finish, run it again, or run it with --withdraw."
+	if b.getID() == "" {
+		state = "is of format version 3 or earlier, and the ledger does not show that it has finished"
+		advice = "Let it finish, or run it again."
+	}
 	if b.isFinished {
 		state, advice = "can retry a rejected row that the file repeats", "Run it with --retry-rejected or --withdraw."
 	}
 	return fmt.Errorf("%w of %s, and this run paid nothing: %s that started at %s %s.\n"+
-		"%s If no host is running it, you can instead pass --ignore-batch %s",
-		ErrOpenBatch, path, name, b.time.Time().Format(time.RFC3339), state, advice, b.getID())
+		"%s If no host is running it, you can instead wait until its signed rows expire, with --ignore-batch %s",
+		ErrOpenBatch, path, name, b.time.Time().Format(time.RFC3339), state, advice, b.getDisplayedID())
 }

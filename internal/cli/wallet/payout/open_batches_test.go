@@ -2,7 +2,9 @@ package payout_test
 
 import (
 	"context"
+	"fmt"
 	"regexp"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -116,22 +118,95 @@ func TestWaitsEndWhileBlockTimeStandsStill(t *testing.T) {
 	})
 }
 
+// commitAsVersion3 records file without an ID, and returns a function that executes its row at index under the next key.
+func commitAsVersion3(t *testing.T, file *payout.File, ledger *mockLedger) (executeRow func(index int, status client.Status)) {
+	_, err := ledger.Pay(t.Context(), client.Payment{
+		Key: file.Path, Recipient: payerAddress, Amount: 1, Reference: []byte(payout.ComputeCommitmentReference(file.Rows)),
+		MaxFee: new(uint64(fee)),
+	})
+	require.NoError(t, err)
+	return func(index int, status client.Status) {
+		ledger.mutex.Lock()
+		defer ledger.mutex.Unlock()
+		row := file.Rows[index]
+		ledger.executePayment(client.Payment{
+			Key: fmt.Sprint(len(ledger.entries)), Recipient: row.Recipient, Amount: row.Amount, Reference: []byte(row.Reference),
+		}, status)
+	}
+}
+
 func TestRunWaitsWhileBatchOfVersion3IsPaying(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ledger := newMockLedger()
-		sendPayment := func(key string, to protocol.Address, reference string) {
-			payment := client.Payment{Key: key, Recipient: to, Amount: 1, Reference: []byte(reference), MaxFee: new(uint64(fee))}
-			_, _ = ledger.Pay(t.Context(), payment)
-		}
-		sendPayment("commitment", payerAddress, "payout batch 1e6e41b9740569e24d0e3c8d6a223d7ba1de2daba90757cc")
+		executeRow := commitAsVersion3(t, buildFile("a", "1 power", "1 water", "1 rent"), ledger)
 		go func() {
-			for _, reference := range []string{"power", "water", "rent"} {
+			for index := range 3 {
 				time.Sleep(2 * time.Second)
-				sendPayment(reference, recipient, reference)
+				executeRow(index, client.StatusSettled)
 			}
 		}()
 		require.ErrorIs(t, runWithPayer(t, buildFile("b", "1 rent"), ledger, 3*time.Second), payout.ErrDuplicates)
 		require.NoError(t, runWithPayer(t, buildFile("c", "1 bonus"), ledger, 3*time.Second))
+	})
+}
+
+func TestPausedBatchOfVersion3IsNotOvertaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger := newMockLedger()
+		executeRow := commitAsVersion3(t, buildFile("a", "1 power", "1 rent"), ledger)
+		executeRow(0, client.StatusSettled)
+		var err error
+		for range 2 {
+			err = runWithPayer(t, buildFile("b", "1 rent"), ledger, 10*time.Second)
+			require.ErrorIs(t, err, payout.ErrOpenBatch)
+			time.Sleep(24 * time.Hour)
+		}
+		options := payout.Options{IgnoredBatchIDs: regexp.MustCompile(`\w+$`).FindAllString(err.Error(), 1)}
+		require.NoError(t, payout.ValidateBatchID(options.IgnoredBatchIDs[0]))
+		requireRun(t, vfs.NewMem(), buildFile("c", "1 bonus"), ledger, options, 1, "")
+		executeRow(1, client.StatusSettled)
+		require.Equal(t, 1, ledger.paymentCounts["rent"])
+	})
+}
+
+func TestFinishedBatchesOfVersion3BlockNoPayout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger := newMockLedger()
+		executeRow := commitAsVersion3(t, buildFile("retried", "1 power", "2 lease", "2 lease", "3 water"), ledger)
+		executeRow(1, client.StatusSettled)
+		executeRow(0, client.StatusRejected)
+		executeRow(0, client.StatusSettled)
+		executeRow(3, client.StatusRejected)
+		executeRow(2, client.StatusSettled)
+		large := newFile("large", 3000)
+		executeRow = commitAsVersion3(t, large, ledger)
+		for index := range slices.Backward(large.Rows) {
+			executeRow(index, client.StatusSettled)
+		}
+		time.Sleep(time.Second)
+		requireRun(t, vfs.NewMem(), buildFile("bonus", "5 bonus"), ledger, payout.Options{}, 1, "")
+		requireRun(t, vfs.NewMem(), buildFile("rent", "5 rent"), ledger, payout.Options{}, 1, "")
+		requireRun(t, vfs.NewMem(), buildFile("water", "3 water"), ledger, payout.Options{}, 0, "can retry a rejected row")
+	})
+}
+
+func TestIgnoredBatchIsPassedOnlyAfterItsSigningsExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger, waitCount := newMockLedger(), 0
+		options := payout.Options{
+			IgnoredBatchIDs: []string{interruptRun(t, buildFile("may", "5 rent", "9 water"), ledger, payout.Options{})},
+			SigningLifetime: client.DefaultValidity, OnWait: func() { waitCount++ },
+		}
+		time.AfterFunc(client.DefaultValidity-time.Second, func() { // A frozen gateway resumes.
+			_, _ = ledger.Pay(t.Context(),
+				client.Payment{Key: "held", Recipient: recipient, Amount: 5, Reference: []byte("rent"), MaxFee: new(uint64(fee))})
+		})
+		requireRun(t, vfs.NewMem(), buildFile("june", "5 rent"), ledger, options, 1, resemblance)
+		startedAt := time.Now()
+		requireRun(t, vfs.NewMem(), buildFile("july", "9 water"), ledger, options, 1, "")
+		require.InDelta(t, client.DefaultValidity, time.Since(startedAt), float64(5*time.Second))
+		require.Equal(t, map[string]int{"rent": 1, "water": 1}, ledger.paymentCounts)
+		require.Equal(t, 2, waitCount)
 	})
 }
 

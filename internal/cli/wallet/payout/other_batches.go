@@ -27,6 +27,7 @@ type batchHistory struct {
 	lastPaymentTime protocol.Timestamp
 	// closings has the receipts of all keys by the batch ID that each would close. The search reads them before their commitments.
 	closings map[[batchIDBytes / 2]byte]closing
+	rows     rowLog
 
 	cancellationSequences []uint64
 }
@@ -44,11 +45,14 @@ func (h *batchHistory) addEntry(entry *protocol.Receipt) {
 	}
 	h.account, h.lastPaymentTime = entry.Account, max(h.lastPaymentTime, entry.Time)
 	h.closings[[batchIDBytes / 2]byte(entry.PaymentKey[:])] = closing{entry.Sequence, entry.Kind == protocol.ReceiptDebit}
-	if entry.Kind == protocol.ReceiptCancelled {
+	switch {
+	case entry.Kind == protocol.ReceiptCancelled:
 		h.isCancelled[entry.PaymentKey] = true
 		h.cancellationSequences = append(h.cancellationSequences, entry.Sequence)
-	} else if entry.Counterparty == entry.Account && strings.HasPrefix(string(entry.Reference), commitmentPrefix) {
+	case entry.Counterparty == entry.Account && strings.HasPrefix(string(entry.Reference), commitmentPrefix):
 		h.commitments[entry.PaymentKey] = *newCommitment(entry)
+	default:
+		h.rows.addReceipt(entry)
 	}
 }
 

@@ -45,7 +45,7 @@ func (r *runner) needsResumptionRecord() bool {
 	for _, record := range finder.batches.commitments {
 		if isOwn := record.isOfSameBatch(own); isOwn && record.isOvertaking() {
 			overtakingSequence = max(overtakingSequence, record.sequence)
-		} else if !isOwn && slices.Contains(r.IgnoredBatchIDs, record.getID()) {
+		} else if !isOwn && slices.Contains(r.IgnoredBatchIDs, record.getDisplayedID()) {
 			ignoredSequence = max(ignoredSequence, record.sequence)
 		}
 	}

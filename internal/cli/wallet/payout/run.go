@@ -55,6 +55,10 @@ type Options struct {
 	// BatchIdleTimeout is the time without a payment after which the run stops waiting for an unfinished batch, and is refused.
 	BatchIdleTimeout time.Duration
 	IgnoredBatchIDs  []string // Of unfinished batches that, as the user states, no host is running.
+	// SigningLifetime is the block time for which a run waits before it passes an ignored batch, whose signed rows can still execute.
+	SigningLifetime time.Duration
+	// OnWait, if set, is called when that wait begins.
+	OnWait func()
 	// MaxClockError bounds how much older than its call the state from Payer.AwaitBalance can be. A resumed batch waits that long.
 	MaxClockError time.Duration
 	// OnStart is called after the checks, before any transaction can execute.
@@ -86,11 +90,12 @@ type runner struct {
 	feeLimit      uint64
 	blockTime     protocol.Timestamp // Of the balance with which the run started.
 	balanceReadAt time.Time
-	finder        *duplicateFinder // Nil unless the run searches for duplicates.
-	searchedCount uint64           // The sequence number up to which finder has the entries.
-	areKeysSynced bool             // The payer has read its keys since the run last sent rows.
-	events        chan *event      // Has room for every callback, so none blocks.
-	awaitedCount  int              // The number of sent rows without a last result.
+	finder        *duplicateFinder   // Nil unless the run searches for duplicates.
+	searchedCount uint64             // The sequence number up to which finder has the entries.
+	searchedTime  protocol.Timestamp // The block time up to which awaitEarlierBatches has extended the search.
+	areKeysSynced bool               // The payer has read its keys since the run last sent rows.
+	events        chan *event        // Has room for every callback, so none blocks.
+	awaitedCount  int                // The number of sent rows without a last result.
 	// isInFlight has the indexes of the sent rows that have neither a debit nor a last result.
 	isInFlight map[int]bool
 }

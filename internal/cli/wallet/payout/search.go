@@ -125,12 +125,18 @@ func (r *runner) completeSearch(ctx context.Context, isResumed bool) error {
 }
 
 // awaitEarlierBatches extends the search until no earlier batch can pay a row of the file, and at least to minBlockTime.
-// Only receipts let it pass a batch with an ID. The timeouts decide when it fails.
+// Only receipts let it pass a batch, or for an ignored one the expiry of its signings. The timeouts decide when it fails.
 func (r *runner) awaitEarlierBatches(ctx context.Context, minBlockTime protocol.Timestamp) error {
 	for blockTime := r.blockTime; ; {
 		open := r.finder.findOpenBatch(r.IgnoredBatchIDs)
-		if blockTime >= minBlockTime && open == nil && !r.finder.isBatchWithoutIDActive(blockTime, r.BatchIdleTimeout) {
-			return nil
+		if blockTime >= minBlockTime && open == nil {
+			if !r.canIgnoredBatchExecute() {
+				return nil
+			}
+			if r.OnWait != nil {
+				r.OnWait()
+				r.OnWait = nil
+			}
 		}
 		if blockTime >= minBlockTime && open != nil && (open.isFinished || blockTime >= open.time.Add(maxBatchDuration) ||
 			blockTime >= r.finder.batches.lastPaymentTime.Add(r.BatchIdleTimeout)) {
@@ -148,7 +154,15 @@ func (r *runner) awaitEarlierBatches(ctx context.Context, minBlockTime protocol.
 		if blockTime, err = max(blockTime, balance.Header.Time), r.extendSearch(ctx, balance.Account.EntryCount); err != nil {
 			return err
 		}
+		r.searchedTime = balance.Header.Time
 	}
+}
+
+// canIgnoredBatchExecute reports whether a row that an ignored batch signed before this run can execute after the searched entries.
+// A frozen gateway can hold such a signing although no host is running the batch.
+func (r *runner) canIgnoredBatchExecute() bool {
+	return len(r.IgnoredBatchIDs) > 0 && !r.IsDryRun && max(r.searchedTime, r.blockTime) < r.blockTime.Add(r.SigningLifetime) &&
+		r.finder.findOpenBatch(nil) != nil
 }
 
 // extendSearch searches the entries up to lastSequence that the run has not read yet.
