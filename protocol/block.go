@@ -6,7 +6,7 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// Body is the input that a block executes, in this order: slices, transactions, notices.
+// Body is the input that a block executes, in this order: a leading restart notice, slices, transactions, other notices.
 type Body struct {
 	// BatchIDs name the gateway batches that the block consumed. They do not affect execution.
 	BatchIDs     []Hash

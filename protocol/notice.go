@@ -2,17 +2,23 @@ package protocol
 
 import "github.com/nalora/nalora/protocol/codec"
 
-// Notice is a statement by or about a validator. It needs no account and pays no fee. Exactly one field is set.
+// Notice is a statement by or about validators. It needs no account and pays no fee. Exactly one field is set.
 type Notice struct {
 	Ready    *Ready
 	Evidence *Evidence
+	// RestartOrderHash is only in the first block after a restart ceremony. It appends a restart marker to every outbox: an entry of
+	// amount 0 between the two union accounts, with this hash as its TransactionID.
+	RestartOrderHash *Hash
 }
 
 // Code implements codec.Value.
 func (n *Notice) Code(c *codec.Codec) {
 	codec.Optional(c, &n.Ready, (*Ready).Code)
 	codec.Optional(c, &n.Evidence, (*Evidence).Code)
-	if (n.Ready == nil) == (n.Evidence == nil) {
+	if n.Ready == nil && n.Evidence == nil {
+		codec.Optional(c, &n.RestartOrderHash, (*Hash).Code)
+	}
+	if (n.Ready != nil && n.Evidence != nil) || *n == (Notice{}) {
 		c.Failf("notice must hold exactly one statement")
 	}
 }

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/consensus"
 	"github.com/nalora/nalora/internal/core/health"
@@ -29,7 +31,10 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-var ceremonyTrialCount = flag.Uint64("ceremony-trials", 1, "TestCeremonyTrials runs the seeds from 1 to this one")
+var (
+	ceremonyTrialCount = flag.Uint64("ceremony-trials", 1, "TestCeremonyTrials runs the seeds from 1 to this one")
+	trialEpochDuration = flag.Duration("trial-epoch-duration", 0, "the epoch duration of every trial; by default 3s and 24h in turn")
+)
 
 const (
 	trialShardCount = 2
@@ -42,11 +47,14 @@ type ceremonyTrial struct {
 	*terminal
 	*devnet.Local
 	random     *rand.Rand
-	validators []*devnet.Node // Of shard 0, like gateway.
+	validators []*devnet.Node // Of shard 0, like the gateways.
 	gateway    *devnet.Node
+	secondTier *devnet.Node // It follows gateway, and no validator knows it.
 
 	payees        [trialShardCount]*client.Account
 	settledCounts [trialShardCount]atomic.Uint64 // By the payee's shard. Each payment is of 1 unit.
+	// verifiedBalances holds, by the payee's shard, the highest balance that the client has verified.
+	verifiedBalances [trialShardCount]atomic.Uint64
 	// verifiedHashes holds, by height, the hashes of the headers of shard 0 that the client has verified.
 	verifiedHashes sync.Map
 }
@@ -73,8 +81,8 @@ func startCeremonyTrial(t *testing.T, seed uint64) *ceremonyTrial {
 	t.Helper()
 	c := &ceremonyTrial{terminal: newTerminal(t), random: rand.New(rand.NewPCG(seed, 0))}
 	spec, err := devnet.NewLocalSpec(devnet.LocalOptions{
-		ShardCount: trialShardCount, ValidatorsPerShard: []int{4, 4, 7}[seed%3], GatewaysPerShard: 1, Fee: 1,
-		EpochDuration: []time.Duration{3 * time.Second, 24 * time.Hour}[seed%2],
+		ShardCount: trialShardCount, ValidatorsPerShard: []int{4, 4, 7}[seed%3], GatewaysPerShard: 2, Fee: 1,
+		EpochDuration: cmp.Or(*trialEpochDuration, []time.Duration{3 * time.Second, 24 * time.Hour}[seed%2]),
 	})
 	require.NoError(t, err)
 	supervisor := &devnet.Supervisor{OnCrash: func(_ *devnet.Process, err error) { t.Error(err) }}
@@ -82,9 +90,38 @@ func startCeremonyTrial(t *testing.T, seed uint64) *ceremonyTrial {
 	require.NoError(t, err)
 	t.Cleanup(c.Close)
 	c.validators = c.Network.ListNodes(devnet.RoleValidator)[:len(spec.Stakes)]
-	c.gateway = c.Network.ListNodes(devnet.RoleGateway)[0]
+	gateways := c.Network.ListNodes(devnet.RoleGateway)
+	c.gateway, c.secondTier = gateways[0], gateways[1]
 	t.Cleanup(c.printLogsAfterFailure)
+	c.moveGatewayToSecondTier()
 	return c
+}
+
+func (c *ceremonyTrial) moveGatewayToSecondTier() {
+	c.Supervisor.GetProcess(c.secondTier).Stop()
+	id := c.secondTier.Keys.Node.PublicKey()
+	for _, node := range c.Network.Nodes {
+		node.Config.Seeds = slices.DeleteFunc(node.Config.Seeds, func(seed config.Peer) bool { return seed.NodeKey == id })
+		if node != c.gateway {
+			node.Config.Followers = slices.DeleteFunc(node.Config.Followers, func(follower protocol.PublicKey) bool {
+				return follower == id || node == c.secondTier
+			})
+		}
+		if node == c.secondTier {
+			node.Config.Upstreams = []config.Peer{{NodeKey: c.gateway.Keys.Node.PublicKey(), Address: c.gateway.Config.Advertise}}
+		}
+		require.NoError(c.t, node.WriteConfig())
+	}
+	c.startNode(c.secondTier, devnet.StartOptions{})
+	require.NoError(c.t, c.Supervisor.WaitUntilReady(c.t.Context(), []*devnet.Node{c.secondTier}))
+}
+
+// checkBalance expects that no verified balance of the payee on shard is below an earlier one. It ignores a failed request.
+func (c *ceremonyTrial) checkBalance(ctx context.Context, shard protocol.ShardID) {
+	if balance, err := c.payees[shard].GetBalance(ctx); err == nil {
+		previous := c.verifiedBalances[shard].Swap(balance.Account.Balance)
+		assert.GreaterOrEqual(c.t, balance.Account.Balance, previous, "the verified balance on shard %d has lost a payment", shard)
+	}
 }
 
 func (c *ceremonyTrial) printLogsAfterFailure() {
@@ -109,6 +146,11 @@ func (c *ceremonyTrial) startLoad() (stopLoad func()) {
 		key := protocol.GeneratePrivateKey()
 		address := protocol.NewAddress(destination, key.PublicKey())
 		c.payees[destination] = c.Client.OpenAccount(client.AccountConfig{Address: address, Signer: client.NewKeySigner(key)})
+		workers.Go(func() {
+			for ; !isStopped.Load() && ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+				c.checkBalance(ctx, destination)
+			}
+		})
 		for index := range trialShardCount * trialPayerCount {
 			workers.Go(func() {
 				for !isStopped.Load() {
@@ -137,7 +179,8 @@ func (c *ceremonyTrial) startLoad() (stopLoad func()) {
 	}
 }
 
-// pauseAndKillShard pauses validators for long enough to nullify views, and then kills every node of the shard in random order.
+// pauseAndKillShard pauses validators for long enough to nullify views, and then kills the nodes of the shard in random order.
+// The second tier keeps running in half of the trials, and otherwise starts again at once.
 func (c *ceremonyTrial) pauseAndKillShard() {
 	for range 1 + c.random.IntN(3) {
 		var paused []*devnet.Process
@@ -153,6 +196,10 @@ func (c *ceremonyTrial) pauseAndKillShard() {
 		c.sleepBetween(0, 100*time.Millisecond)
 	}
 	nodes := append(slices.Clone(c.validators), c.gateway)
+	if c.random.IntN(2) == 0 {
+		nodes = append(nodes, c.secondTier)
+		defer c.startNode(c.secondTier, devnet.StartOptions{})
+	}
 	maxGap := []time.Duration{2 * time.Millisecond, 30 * time.Millisecond, 400 * time.Millisecond}[c.random.IntN(3)]
 	for _, index := range c.random.Perm(len(nodes)) {
 		c.Supervisor.GetProcess(nodes[index]).Kill()
@@ -249,9 +296,15 @@ func (c *ceremonyTrial) checkNothingIsReverted() {
 		require.NoError(c.t, err)
 		require.Positive(c.t, balance.Account.Balance)
 		require.Equal(c.t, c.settledCounts[shard].Load(), balance.Account.Balance, "the balance of the payee on shard %d", shard)
+		require.GreaterOrEqual(c.t, balance.Account.Balance, c.verifiedBalances[shard].Load())
 		settledCount += balance.Account.Balance
 	}
 	c.Supervisor.Close()
+	otherShardPath := c.Network.ListNodes(devnet.RoleGateway)[2].ConfigPath()
+	for _, node := range []*devnet.Node{c.gateway, c.secondTier, c.validators[c.random.IntN(len(c.validators))]} {
+		output := c.runCommand("audit", "--network", c.Network.ClientConfigPath(), node.ConfigPath(), otherShardPath)
+		require.Contains(c.t, output, "The audit passed.", node.Name)
+	}
 	stored, headerCount := c.openChain(c.gateway), 0
 	for height, hash := range c.verifiedHashes.Range {
 		header, err := stored.ReadHeader(height.(uint64))

@@ -18,6 +18,22 @@ and a returning validator can bring the complete vote logs back to a third.
 
 **Cost.** Undelivered transfers of the stalled shard wait until it continues, and its first block needs one validator of the restarted shard. After such a return its operators must restore their snapshots again.
 
-**Left open.** A third shard that credits the returned blocks before it has recorded the order, while the stalled shard has already confirmed it. That needs the node to return during the first ceremony.
-
 **Tests.** `TestLostNodeThatReturnsBetweenTwoCeremoniesCreatesNoMoney`, `TestBothShardsContinueIfTheLostNodeReturnsAfterBothCeremonies` and `TestRemoteRecordMustNotRestOnALaterOrAnotherBlock`.
+
+## The node returns during the first ceremony
+
+**Found by** reading, and then shown in the simulator at df4fcc2.
+
+**How it showed.** The stalled shard confirmed the order. Its lost validator returned, and a third shard that had not yet heard of the order credited the returned blocks. The third shard then confirmed too, and the ceremony
+reverted the debits that those blocks had credited.
+
+**Cause.** The confirmations were taken at different times, and each spoke only of the channel with the restarting shard.
+
+**Fix.** A confirmation names the newest block of each stalled shard that its sender has credited or holds in an unfinalized block. It counts only once the stalled shard has proved its channel under a header that is no older.
+The existing comparison of that channel then finds the credit. The position needs no proof, since a false one only withholds its sender's own confirmation.
+
+**Rejected.** Asking the stalled shard again after all others: the lost node can give its slices to the third shard without its own shard ever fetching them.
+
+**Cost.** If a third shard has accepted a block that the stalled shard cannot show, the restarting shard waits too. With three shards and a fork in the stalled one, that shard's ceremony may have to go first.
+
+**Test.** `TestLostNodeThatReturnsDuringTheCeremonyCreatesNoMoney`.

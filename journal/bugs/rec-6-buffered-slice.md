@@ -22,7 +22,7 @@ Views do not order the branches there, so those slices are refused by their bloc
 
 **Cost.** One more file, `signer/restarts.log`. Undelivered transfers of kept blocks wait until the source continues. After an order that never took effect, credits pause for about a second.
 
-**Left open.** A reverted block of a later epoch whose time is ahead of the order is not recognized. A node that joins after the union has replaced its keys cannot verify an older order.
+**Left open.** A node that joins after the union has replaced its keys cannot verify an older order.
 
 **Tests.** `TestSliceThatAnAbsentValidatorHasBufferedIsNotCreditedAfterTheCeremony`, `TestBufferedSliceOfAnAbandonedLaterEpochIsNotCredited`, and `TestOrderThatNeverTookEffectDoesNotBlockCredits` for the revocation.
 
@@ -35,13 +35,3 @@ Views do not order the branches there, so those slices are refused by their bloc
 **Cost.** One request to each member per start.
 
 **Tests.** `TestValidatorThatHasLostItsSignerDirectoryHasEveryOrderOnceItVotes` and `TestOrderSyncNeedsAQuorumAndAThirdThatHasLostNoOrder`. No simulated run credited such a slice without the fix: the exchange won each race.
-
-## Why a reverted block from the future stays open
-
-It needs clocks that were ahead by more than the whole outage, a lost epoch boundary, and a holder that returns. `TestKnownIssueFutureSliceOfAbandonedEpoch` shows the gap in the rule. No option was built:
-
-| Option | Verdict |
-| --- | --- |
-| Refuse slices that are ahead of the destination's clock | It only postpones the credit, and stops the credits of a shard whose block time is ahead. |
-| Let views continue in later epochs | It would be exact, but every epoch of every stored chain starts at view 1. |
-| Prove the order's block in each later header's history | It would be exact, but adds a proof to every slice and proposal for 64 epochs. |

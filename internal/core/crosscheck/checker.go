@@ -219,7 +219,7 @@ func (c *Checker) respondToOtherShard(requester peer.ID, shard protocol.ShardID,
 	}
 	if record != nil && record.isSaved && !record.isRevoked() &&
 		(c.config.MayConfirmOrder == nil || c.config.MayConfirmOrder(c.tickedAt, record.Order)) {
-		response.recordedOrderHash = &record.hash
+		response.recordedOrderHash, response.stalledPositions = &record.hash, c.listStalledPositions(record.Order)
 	}
 	if getBufferedHeader := c.config.GetBufferedHeader; getBufferedHeader != nil {
 		response.header = pickHigher(response.header, getBufferedHeader(shard))

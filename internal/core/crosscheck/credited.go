@@ -1,7 +1,6 @@
 package crosscheck
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -45,8 +44,7 @@ type creditedHeaders []*protocol.CertifiedHeader
 
 // isEarlier compares the views of two certificates. A block that a restart ceremony has abandoned can have the greater height.
 func isEarlier(first, second *protocol.CertifiedHeader) bool {
-	return cmp.Or(cmp.Compare(first.Header.Epoch, second.Header.Epoch),
-		cmp.Compare(first.Certificate.Vote.View, second.Certificate.Vote.View)) < 0
+	return getViewPosition(first).isBefore(getViewPosition(second))
 }
 
 // pickHigher returns the header of the later view. Either may be nil.

@@ -46,6 +46,9 @@ type message struct {
 	// recordedOrderHash confirms that the order of the request is durable, and revokedOrderHash that it abandons none of the
 	// sender's blocks.
 	recordedOrderHash, revokedOrderHash *protocol.Hash
+	// stalledPositions accompanies recordedOrderHash. For each of the order's StalledShards it has the newest block from which the
+	// sender has credited a slice, or has one in an unfinalized block.
+	stalledPositions []viewPosition
 	// haltedHeight asks for closedBranch, which proves the header at that height under the closing header of epoch.
 	haltedHeight *uint64
 	closedBranch *closedBranch
@@ -72,6 +75,7 @@ func (m *message) Code(c *codec.Codec) {
 	c.Bool(&m.isRevocationRequest)
 	m.affectedShard.Code(c)
 	codec.Optional(c, &m.recordedOrderHash, (*protocol.Hash).Code)
+	codec.List(c, &m.stalledPositions, protocol.MaxShards, (*viewPosition).code)
 	codec.Optional(c, &m.revokedOrderHash, (*protocol.Hash).Code)
 	codec.Optional(c, &m.haltedHeight, func(height *uint64, c *codec.Codec) { c.Varint(height) })
 	codec.Optional(c, &m.closedBranch, (*closedBranch).code)

@@ -25,6 +25,8 @@ type witnessQuery struct {
 	attemptCount int
 	sendAt       time.Time
 	cursors      []*Cursor // The highest verified one, by shard.
+	// uncoveredShards holds, by member of another shard, the stalled shard whose cursor is older than that member's last response.
+	uncoveredShards map[peer.ID]protocol.ShardID
 
 	successorClaims   map[peer.ID]bool // By responder of another shard, the result of claimsSuccessor.
 	claimingShards    []bool           // By shard, whether any member has claimed a successor.
@@ -38,7 +40,7 @@ func (c *Checker) QueryWitnesses() (isComplete bool) {
 	if epoch := c.getDocument().Epoch; !q.isStarted || q.epoch != epoch {
 		*q = witnessQuery{
 			isStarted: true, epoch: epoch, remoteCounts: make([]int, len(c.credited)),
-			cursors: make([]*Cursor, len(c.credited)), recipients: map[peer.ID]bool{},
+			cursors: make([]*Cursor, len(c.credited)), recipients: map[peer.ID]bool{}, uncoveredShards: map[peer.ID]protocol.ShardID{},
 			successorClaims: map[peer.ID]bool{}, claimingShards: make([]bool, len(c.credited)),
 		}
 	}
@@ -57,7 +59,7 @@ func (c *Checker) listAwaitedPeers() []peer.ID {
 		members := c.config.Directory.GetCommittee(shard).Directory.NodeKeys
 		switch requiredCount := min(responsesPerShard, len(members)); {
 		case shard == c.shard:
-		case c.ownOrder != nil && c.GetCursor(shard) == nil:
+		case c.ownOrder != nil && (c.GetCursor(shard) == nil || c.needsLaterCursor(shard)):
 			awaited = append(awaited, members...)
 		case q.claimingShards[shard] && !q.isSuccessorProved: // The directory may verify a claimant's cursor by now.
 			awaited = append(awaited, slices.DeleteFunc(slices.Clone(members), func(id peer.ID) bool {
@@ -142,7 +144,7 @@ func (c *Checker) handleResponse(now time.Time, from peer.ID, shard protocol.Sha
 	if hash := response.recordedOrderHash; shard != c.shard && c.ownOrder != nil && (hash == nil || *hash != c.ownOrder.hash) {
 		return nil // It can still vote for a slice that this response does not show.
 	}
-	if isAbandoned && !c.coversResponder(shard, response) {
+	if (isAbandoned && !c.coversResponder(shard, response)) || !c.coversStalledPositions(from, shard, response) {
 		return nil
 	}
 	q.responders = append(q.responders, from)

@@ -16,8 +16,21 @@ func (e *execution) appendOutboxEntry(transaction *protocol.Transaction, debit *
 	debit.OutboxIndex = channel.Outbox.Size
 	channel.Outbox.Size++ // extendOutboxes computes the root.
 	channel.SentAmount += transaction.Amount
-	e.outbox.appendEntry(transaction, debit.Nonce)
+	e.outbox.appendEntry(newOutboxEntry(transaction, debit.Nonce))
 	return protocol.ReasonNone
+}
+
+// appendRestartMarkers makes every outbox differ from that of any branch that the order with orderHash has abandoned. No slice of
+// such a branch verifies for a destination that has credited the marker. A full channel takes it too.
+func (e *execution) appendRestartMarkers(orderHash protocol.Hash) {
+	for destination := range e.version.Channels {
+		if protocol.ShardID(destination) != e.version.Header.Shard {
+			e.version.Channels[destination].Outbox.Size++
+			e.outbox.appendEntry(protocol.OutboxEntry{
+				TransactionID: orderHash, Sender: *e.getUnionAccount(), Recipient: e.genesis.Shards[destination].UnionAccount,
+			})
+		}
+	}
 }
 
 // outboxLog collects the outbox entries of the executing block, for all destinations, in buffers that every block reuses.
@@ -27,8 +40,8 @@ type outboxLog struct {
 	leaves  []protocol.Hash // Of a prefix of entries.
 }
 
-func (l *outboxLog) appendEntry(transaction *protocol.Transaction, nonce uint64) {
-	l.entries = append(l.entries, newOutboxEntry(transaction, nonce))
+func (l *outboxLog) appendEntry(entry protocol.OutboxEntry) {
+	l.entries = append(l.entries, entry)
 	if len(l.entries)-len(l.leaves) == hashBatchSize {
 		l.hashEntries()
 	}

@@ -52,6 +52,23 @@ func TestHandoffIsDebitedCreditedAndAcknowledged(t *testing.T) {
 	requireSupply(t, source, destination)
 }
 
+func TestRestartNoticeAppendsOneMarkerBeforeTheTransfers(t *testing.T) {
+	source, destination := newChains(t, ledgertest.Options{})
+	notice := protocol.Notice{RestartOrderHash: &protocol.Hash{7}}
+	require.Error(t, source.State.CheckNotice(&notice), "no peer can put it into a pool")
+	transfer := source.SignTransfer(source.GetAccount(1), getPayee(destination), 1)
+	result := source.AppendBlock(protocol.Body{Notices: []protocol.Notice{notice, notice}, Transactions: []*protocol.Transaction{transfer}})
+	require.Len(t, result.SkippedNotices, 1)
+	var decoded protocol.Block
+	require.NoError(t, codec.Decode(codec.Encode(result.Block), &decoded))
+	require.Equal(t, []protocol.Notice{notice}, decoded.Body.Notices)
+	receipts := destination.ReceiveFrom(source).Receipts
+	require.Len(t, receipts, 2)
+	require.Equal(t, *notice.RestartOrderHash, receipts[0].TransactionID)
+	require.Zero(t, receipts[0].Amount)
+	requireSupply(t, source, destination)
+}
+
 func TestOverlappingSlicesCreditEachEntryOnce(t *testing.T) {
 	source, destination := newChains(t, ledgertest.Options{})
 	sendTransfers(source, destination, 10)

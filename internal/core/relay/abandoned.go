@@ -14,8 +14,8 @@ func (r *Relay) dropAbandonedSlices(received *Message) {
 	if r.config.IsAbandoned == nil {
 		return
 	}
-	received.Offer = slices.DeleteFunc(received.Offer, func(slice protocol.Slice) bool { return r.config.IsAbandoned(&slice.Source) })
-	if delivery := received.Delivery; delivery != nil && delivery.Slice != nil && r.config.IsAbandoned(&delivery.Slice.Source) {
+	received.Offer = slices.DeleteFunc(received.Offer, func(slice protocol.Slice) bool { return r.config.IsAbandoned(&slice) })
+	if delivery := received.Delivery; delivery != nil && delivery.Slice != nil && r.config.IsAbandoned(delivery.Slice) {
 		delivery.Slice = nil
 	}
 }

@@ -18,6 +18,9 @@ import (
 func (a *application) checkChannel(now time.Time, head *ledger.Version, shard protocol.ShardID) error {
 	remote := a.checker.GetCursor(shard)
 	if remote == nil {
+		if stalled, isUncovered := a.checker.FindUncoveredShard(shard); isUncovered {
+			return fmt.Errorf("shard %d has accepted a block of the stalled shard %d, which that shard has not shown", shard, stalled)
+		}
 		return fmt.Errorf("it waits for shard %d to prove its cursor in a block after the order, and to record the order", shard)
 	}
 	return cmp.Or(a.checkRemoteRecord(head, shard, remote), a.requireOwnRecord(now, head, shard))

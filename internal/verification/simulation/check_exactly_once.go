@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/ledger"
@@ -73,7 +74,7 @@ func (m *ledgerModel) isFinal(submitted *submission) bool {
 func (s *shard) applyReceipts(result *ledger.Result) {
 	balances := s.ledger.balances
 	for index := range result.Receipts {
-		if s.applyFirmReceipt(&result.Receipts[index]) {
+		if s.applyFirmReceipt(&result.Receipts[index]) || s.isRestartMarker(&result.Receipts[index]) {
 			continue
 		}
 		switch receipt := &result.Receipts[index]; receipt.Kind {
@@ -98,6 +99,15 @@ func (s *shard) applyReceipts(result *ledger.Result) {
 	s.checkAcknowledgements(result.Version)
 	s.forgetKeys()
 	s.advancePayers()
+}
+
+// isRestartMarker reports whether receipt credits nothing, for the restart notice of a final block of its source.
+func (s *shard) isRestartMarker(receipt *protocol.Receipt) bool {
+	return receipt.Kind == protocol.ReceiptCredit && receipt.Amount == 0 &&
+		slices.ContainsFunc(s.shards[receipt.Counterparty.Shard].history, func(block *ledger.Result) bool {
+			notices := block.Block.Body.Notices
+			return len(notices) > 0 && notices[0].RestartOrderHash != nil && *notices[0].RestartOrderHash == receipt.TransactionID
+		})
 }
 
 func (s *shard) applyDebit(submitted *submission, receipt *protocol.Receipt, epoch uint64) {

@@ -22,12 +22,17 @@ const disasterPeriod = 2 * time.Minute
 // startQuietWorld runs two shards of four validators and one gateway under load, without faults, and returns the first.
 func startQuietWorld(t *testing.T, seed uint64, epochDuration time.Duration) *shard {
 	t.Helper()
+	return startQuietShards(t, seed, epochDuration, 2)
+}
+
+func startQuietShards(t *testing.T, seed uint64, epochDuration time.Duration, shardCount int) *shard {
+	t.Helper()
 	p := drawPlan(seed)
 	p.faultPeriod, p.epochDuration, p.meanBatchGap, p.maxClockSkew = disasterPeriod, epochDuration, 100*time.Millisecond, 0
 	p.shards = slices.Repeat([]shardPlan{{
 		profile: profileByzantine, stakes: []uint64{25, 25, 25, 25}, behaviors: make([]byzantine.Name, 4),
 		gatewayBehaviors: make([]byzantine.Name, 1), mayLoseDisk: make([]bool, 4),
-	}}, 2)
+	}}, shardCount)
 	w := newWorld(p, nil)
 	for _, h := range w.hosts {
 		h.installSigner(true)

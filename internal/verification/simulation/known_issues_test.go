@@ -10,10 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/internal/core/crosscheck"
 	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/testnet/knownissue"
-	"github.com/nalora/nalora/protocol"
 )
 
 func TestKnownIssueRollbackWithSlowWitnesses(t *testing.T) {
@@ -70,23 +68,6 @@ func TestKnownIssueCeremonyMissesUnknownNode(t *testing.T) {
 	s.startCeremony()
 	s.RunFor(4 * time.Second)
 	assert.Nil(knownissue.ExpectFailure(t), s.violation)
-}
-
-func TestKnownIssueFutureSliceOfAbandonedEpoch(t *testing.T) {
-	s, order := stallByRestoredFlag(t)
-	order.Approve(s.unionKey)
-	s.restartWithOrder(order, s.validators...)
-	s.RunFor(4 * time.Second)
-	checker, err := crosscheck.Open(crosscheck.Config{
-		Chain: s.shards[1].validators[0].process.replica.Chain(), Directory: s.shards[1].validators[0].process.replica.Directory(),
-		FS: s.shards[1].validators[0].disk.memory, SignerDirectory: signerDirectory,
-	})
-	require.NoError(t, err)
-	reverted := &protocol.CertifiedHeader{Certificate: protocol.Certificate{Vote: protocol.Vote{Epoch: order.Epoch + 1}}}
-	reverted.Header.Time = order.IssuedAt - 1
-	require.True(t, checker.IsAbandoned(reverted))
-	reverted.Header.Time = order.IssuedAt.Add(time.Hour) // The clocks were ahead when it was certified.
-	assert.True(knownissue.ExpectFailure(t), checker.IsAbandoned(reverted))
 }
 
 func TestKnownIssueLoneSignerOfAnOrderStaysFenced(t *testing.T) {

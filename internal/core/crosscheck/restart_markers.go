@@ -1,0 +1,61 @@
+package crosscheck
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/nalora/nalora/internal/core/consensus"
+	"github.com/nalora/nalora/protocol"
+)
+
+// Views start anew in each epoch, and block time can be ahead of an order, so a header of a later epoch does not show its branch.
+// The child of the order's block therefore appends a restart marker to every outbox. A destination reaches a later epoch only at the
+// end of the outbox of the order's epoch, and its inbox is then no prefix of an abandoned outbox.
+
+// findContinuedOrder returns the newest order of this shard under which a child of parentHash is the first new block, or nil.
+func (c *Checker) findContinuedOrder(parentHash protocol.Hash) *orderRecord {
+	return c.findNewestOwnOrder(func(record *orderRecord) bool {
+		return record.BlockHash == parentHash && (record.Epoch < c.getDocument().Epoch || c.hasPassedOrder(record))
+	})
+}
+
+// ListRestartNotices returns the notices with which a child of parentHash must begin.
+func (c *Checker) ListRestartNotices(parentHash protocol.Hash) []protocol.Notice {
+	if record := c.findContinuedOrder(parentHash); record != nil {
+		return []protocol.Notice{{RestartOrderHash: new(record.hash)}}
+	}
+	return nil
+}
+
+// CheckRestartNotice checks the notices of a proposed child of parentHash. It returns consensus.ErrNotReady for an unknown order.
+func (c *Checker) CheckRestartNotice(parentHash protocol.Hash, notices []protocol.Notice) error {
+	var named *orderRecord
+	if len(notices) > 0 && notices[0].RestartOrderHash != nil {
+		if named = c.findOrder(*notices[0].RestartOrderHash); named == nil {
+			return consensus.ErrNotReady
+		} else if named.BlockHash != parentHash {
+			return fmt.Errorf("the restart notice is for a child of block %s, but the parent is %s", named.BlockHash, parentHash)
+		}
+	}
+	if expected := c.findContinuedOrder(parentHash); expected != nil && (named == nil || named.view < expected.view) {
+		return fmt.Errorf("the first block after the restart order %s lacks its notice", expected.hash)
+	}
+	return nil
+}
+
+// LacksRestartMarker reports whether slice is of a later epoch than a recorded order, and could be credited before that order's marker.
+// The marker is itself of a later epoch if the order's block closes the epoch.
+func (c *Checker) LacksRestartMarker(slice *protocol.Slice) bool {
+	header := &slice.Source.Header
+	return c.matchOrders(header.Shard, func(record *orderRecord) bool {
+		if record.Shard != header.Shard || header.Epoch <= record.Epoch {
+			return false
+		}
+		credited := c.credited[header.Shard]
+		mayLackMarker := c.config.Chain.GetCommitted().Channels[header.Shard].PeerEpoch <= record.Epoch ||
+			(credited != nil && credited.Certificate.Vote.HeaderHash == record.BlockHash)
+		return mayLackMarker && !slices.ContainsFunc(c.orders, func(named *orderRecord) bool {
+			return len(slice.Entries) > 0 && slice.Entries[0].TransactionID == named.hash && named.view >= record.view
+		})
+	})
+}
