@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -72,6 +73,8 @@ func readRecords(paths []string, fingerprint string) (hosts []*record.Host, err 
 	return hosts, nil
 }
 
+var errUndecided = errors.New("the run violates no promise, but leaves one undecided")
+
 // checkRecords writes the output files and the summary. It returns an error unless the run passed.
 func checkRecords(
 	command *cobra.Command, s *benchmark.Scenario, schedule *workload.Schedule,
@@ -91,8 +94,10 @@ func checkRecords(
 		return err
 	}
 	result.WriteSummary(command.OutOrStdout())
-	if !result.Passed {
-		return fmt.Errorf("the run failed; see %s", filepath.Join(outputDirectory, report.HTMLFile))
+	if path := filepath.Join(outputDirectory, report.HTMLFile); result.IsUndecided() {
+		return fmt.Errorf("%w; see %s", errUndecided, path)
+	} else if !result.Passed {
+		return fmt.Errorf("the run failed; see %s", path)
 	}
 	return nil
 }

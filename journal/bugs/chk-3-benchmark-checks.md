@@ -11,8 +11,9 @@ recipient's final balance lacks it, because a channel credits in order.
 
 The allowances were not turned into violations. The history does not say which gateway a transfer went to, and no promise covers a wait at a faulty gateway, on a lossy link, or above the peak load.
 
-**Limits,** from an independent review of this change. An undecided verdict does not fail the run, and the JSON field `held` still means only that there was no violation. A lost credit that is
-the last of its channel is only undecided under `EXACTLY-ONCE`, although the run fails under `LIVENESS`. The review found no history that failed before and passes now.
+**That fix weakened the check,** as an independent review found. An undecided run exited with 0, and a lost credit that was the last of its channel was only undecided. An undecided run now exits with 1.
+Each channel must again have credited every verified debit, as at 48128eb, and the final balance must hold each of them. A transfer is only unfinished if neither shows that its credit is missing.
+The end-to-end tests accept an undecided wait, as they did before. The JSON field `held` still means only that there was no violation.
 
-**Tests.** New cases of `TestDoctoredHistoriesFail` and `TestLivenessBoundsTheWaitOfEachTransfer`, and `TestUnfinishedTransferIsUndecidedAndViolatesLiveness`. The case "debit without credit"
+**Tests.** New cases of `TestDoctoredHistoriesFail` and `TestLivenessBoundsTheWaitOfEachTransfer`, `TestUnfinishedTransferIsUndecidedAndViolatesLiveness` and `TestUndecidedRunDoesNotPass`. The case "debit without credit"
 now also removes the money, which an unknown result alone does not.

@@ -79,9 +79,18 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 				h.Outcomes[ideal.RowIntoStall].Result = record.ResultRefused
 			},
 		},
-		{"debit without credit", check.ExactlyOnce, "account 1 has lost a credit", func(h *history.History) {
+		{"debit without credit", check.ExactlyOnce, "account 1 lacks a credit", func(h *history.History) {
 			h.Outcomes[ideal.RowCrossShard].Result, h.Outcomes[ideal.RowRetry].Result = record.ResultUnknown, record.ResultUnknown
 			h.FinalBalances[1].BalanceChange -= 20
+		}},
+		{"last debit of a channel without a credit", check.ExactlyOnce, "lacks a credit", func(h *history.History) {
+			row := &h.Rows[ideal.RowIntoStall]
+			h.Outcomes[ideal.RowIntoStall].Result = record.ResultUnknown
+			h.FinalBalances[row.Recipient].BalanceChange -= int64(row.Amount)
+		}},
+		{"last debit of a channel still in its outbox", check.ExactlyOnce, "1 were credited", func(h *history.History) {
+			h.Outcomes[ideal.RowIntoStall].Result = record.ResultUnknown
+			editShard(h, 1, func(node *record.Node) { node.Channels.InboxSizes[0]-- })
 		}},
 		{"settled transfer that no channel credited", check.ExactlyOnce, "1 were credited", func(h *history.History) {
 			editShard(h, 1, func(node *record.Node) { node.Channels.InboxSizes[0]-- })

@@ -4,6 +4,7 @@ package report
 import (
 	"math"
 	"runtime"
+	"slices"
 
 	"github.com/nalora/nalora/internal/verification/benchmark"
 	"github.com/nalora/nalora/internal/verification/benchmark/check"
@@ -84,7 +85,7 @@ func Build(h *history.History) *Report {
 		Nodes: buildNodes(h), Timeline: buildTimeline(h), Run: buildRun(h), Scenario: h.Scenario, GoVersion: runtime.Version(),
 	}
 	for _, verdict := range r.Promises {
-		r.Passed = r.Passed && verdict.Held
+		r.Passed = r.Passed && verdict.Held && verdict.Undecided == 0
 	}
 	for _, load := range h.Loads {
 		for cause, count := range load.Causes {
@@ -161,4 +162,9 @@ func findMaxByzantineShare(h *history.History, shard *history.Shard) (maxShare N
 
 func getLoadPeriod(h *history.History) history.Interval {
 	return history.Interval{EndMicros: h.Scenario.Duration.Microseconds()}
+}
+
+// IsUndecided reports whether the run has not passed, although it has no error and violates no promise.
+func (r *Report) IsUndecided() bool {
+	return !r.Passed && len(r.Errors) == 0 && !slices.ContainsFunc(r.listPromises(), func(current promise) bool { return !current.Held })
 }

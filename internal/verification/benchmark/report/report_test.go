@@ -168,3 +168,14 @@ func TestOutputFiles(t *testing.T) {
 	assert.NotContains(t, page, "<script>")
 	assert.NotContains(t, page, "NaN")
 }
+
+func TestUndecidedRunDoesNotPass(t *testing.T) {
+	h := ideal.New(t)
+	h.Scenario.Load.PhoneLoss, h.Rows[ideal.RowIntoStall].IsPhone = 0.01, true
+	h.Outcomes[ideal.RowIntoStall].FinalMicros += 4 * ideal.Second
+	r := report.Build(h)
+	assert.False(t, r.Passed)
+	assert.True(t, r.IsUndecided(), "%+v", r.Promises)
+	h.FinalBalances[0].BalanceChange--
+	assert.False(t, report.Build(h).IsUndecided(), "a violation decides the run")
+}
