@@ -18,19 +18,21 @@ var errStreamEnded = errors.New("stream ended with unresolved transfers")
 
 // attempt is one batch on one stream.
 type attempt struct {
-	lane      *lane
-	route     *route
-	batch     []*transfer // An element is nil once it is resolved.
-	startedAt time.Time
-	hasResult bool
+	lane        *lane
+	route       *route
+	batch       []*transfer // An element is nil once it is resolved.
+	startedAt   time.Time
+	hasResult   bool
+	overtakenAt time.Time // Since then another route has overtaken it at each check, or zero. The lane's mutex guards it.
 }
 
 // startAttempt requires the mutex.
 func (l *lane) startAttempt(now time.Time, selected *route, batch []*transfer) {
 	l.attemptCount++
-	selected.attemptCount++
+	started := &attempt{lane: l, route: selected, batch: batch, startedAt: now}
+	selected.attempts = append(selected.attempts, started)
 	selected.inFlightCount += len(batch)
-	l.client.workers.Go((&attempt{lane: l, route: selected, batch: batch, startedAt: now}).runAttempt)
+	l.client.workers.Go(started.runAttempt)
 }
 
 func (a *attempt) runAttempt() {
@@ -194,7 +196,7 @@ func (a *attempt) finishAttempt(cause error) {
 	}
 	l.mutex.Lock()
 	l.attemptCount--
-	a.route.attemptCount--
+	a.route.attempts = slices.DeleteFunc(a.route.attempts, func(other *attempt) bool { return other == a })
 	a.route.inFlightCount -= len(unresolved)
 	if len(unresolved) > 0 {
 		a.recordFailure(time.Now(), cause)
@@ -216,6 +218,9 @@ func (a *attempt) finishAttempt(cause error) {
 			pending.refusal = refusal
 		} else {
 			pending.isExposed = true
+		}
+		if errors.Is(cause, errAttemptTimeout) {
+			pending.deferredBy |= a.route.connection.bit
 		}
 	}
 	l.enqueueTransfers(unresolved, 0)

@@ -56,6 +56,9 @@ type gatewayFault struct {
 	refusesAfterRelease bool                  // Ends it with PENDING.
 	archiveHeight       uint64                // A receipt below it takes archiveDelay, which starts again with each request.
 	archiveDelay        time.Duration
+	censoredNonce       uint64 // If not 0, a transaction with this nonce gets no result, and does not enter the pool.
+	refusesWatches      bool
+	claimsResumption    bool // Responds to a watch at once, with status 200.
 	claimsArchive       bool // Refuses every element of a request with skip_archive, and withholds the results of any other.
 	alterKeys           func([]byte) []byte
 	alterProof          func(*api.ProvenReceipts)
@@ -72,7 +75,8 @@ type mockGateway struct {
 	fault            atomic.Pointer[gatewayFault]
 	network          *mockNetwork
 	openRequestCount atomic.Int64
-	requestCount     atomic.Int64
+	requestCount     atomic.Int64 // Like openRequestCount, it excludes watches.
+	watchCount       atomic.Int64
 	streamCount      atomic.Int64
 	streamTimes      []time.Time  // The lock of shard guards it.
 	elementCount     atomic.Int64 // In all requests for result streams.
@@ -103,6 +107,10 @@ func (g *mockGateway) newHandler() http.Handler {
 		if g.getFault().isPaused {
 			_, _ = io.Copy(io.Discard, request.Body) // An HTTP/1.1 server notices a disconnection only after the body.
 			<-request.Context().Done()
+			return
+		}
+		if request.URL.Path == single.WatchPath {
+			g.serveWatch(writer, request)
 			return
 		}
 		g.requestCount.Add(1)
@@ -218,6 +226,8 @@ func (g *mockGateway) submitTransactions(
 		switch err := state.CheckTransaction(transaction, state.Head().Header.Time); {
 		case slices.Contains(invalidIndexes, int(index)):
 			return receiptLocation{}, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_INVALID_SIGNATURE, "invalid signature")
+		case transaction.Nonce != 0 && transaction.Nonce == g.getFault().censoredNonce:
+			return receiptLocation{}, nil
 		case location.Receipt != nil:
 		case errors.Is(err, ledger.ErrExpired):
 			return location, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_EXPIRED, "%v", err)

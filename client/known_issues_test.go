@@ -18,11 +18,27 @@ import (
 func TestKnownIssueFaultyGatewayDelaysPhone(t *testing.T) {
 	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
 		const stall = 5500 * time.Millisecond
-		n.shards[0].setFaults(&gatewayFault{reportInterval: time.Second, isWithholding: true})
+		n.shards[0].setFaults(&gatewayFault{reportInterval: time.Second, isWithholding: true, refusesWatches: true})
 		n.shards[0].stallFor(stall)
 		time.AfterFunc(stall, n.shards[0].repairIdleGateways)
 		_, cost := wallet.settlePayment(0)
 		assert.Less(knownissue.ExpectFailure(t), cost.duration-stall, 3*time.Second)
+	})
+}
+
+func TestKnownIssueFrozenGatewayDelaysIdleFeed(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		const fullInterval = 12500 * time.Millisecond // Of a one-core gateway with as many feeds as it can hold.
+		setShardFault(n, gatewayFault{proofInterval: fullInterval})
+		payee, entries, _ := startFeed(t, n)
+		time.Sleep(3 * time.Second)
+		setShardFault(n, gatewayFault{proofInterval: fullInterval, isWithholding: true})
+		n.shards[0].repairIdleGateways()
+		_, err := n.openHost().Pay(t.Context(), client.Payment{Recipient: payee.GetAddress(), Amount: 1})
+		require.NoError(t, err)
+		paidAt := time.Now()
+		<-entries
+		assert.Less(knownissue.ExpectFailure(t), time.Since(paidAt), 4*time.Second)
 	})
 }
 

@@ -20,6 +20,8 @@ const (
 	maxProgressTimeout = 2 * time.Second
 	// attemptTimeout moves transfers that a gateway leaves unresolved while it responds to others.
 	attemptTimeout = 6 * time.Second
+	// overtakenTimeout replaces it if another gateway has no backlog, so that the move cannot add to an overload of the shard.
+	overtakenTimeout = 1500 * time.Millisecond
 	// A silence of all gateways adds to each of these timeouts, up to maxLinkDelay, since the link may be slower than they are.
 	maxLinkDelay = 30 * time.Second
 	// usualResponseDelay is the time in which a gateway on a fast link sends a result or a heartbeat.
@@ -77,11 +79,25 @@ func (a *attempt) computeRemainingTime() (remaining, lifetime time.Duration) {
 		return archiveTimeout<<l.timeoutCount - silence, archiveTimeout << maxArchiveTimeoutCount
 	}
 	remaining = timeout - min(silence, now.Sub(l.resumedAt))
-	if remaining <= 0 && now.Sub(l.progressAt) > timeout/2 && l.attemptCount > a.route.attemptCount {
+	if remaining <= 0 && now.Sub(l.progressAt) > timeout/2 && l.attemptCount > len(a.route.attempts) {
 		// Sending the transfers to another silent gateway would only give the validators duplicates.
 		l.isSilent, remaining = true, maxProgressTimeout
 	}
-	return min(remaining, maxProgressTimeout-silence), attemptTimeout + l.linkDelay
+	return min(remaining, maxProgressTimeout-silence), a.selectLifetime(now) + l.linkDelay
+}
+
+// selectLifetime requires the mutex. An attempt must be overtaken at two checks, because gateways do not deliver the first results
+// after a gap between blocks at the same moment.
+func (a *attempt) selectLifetime(now time.Time) time.Duration {
+	switch {
+	case !slices.ContainsFunc(a.lane.routes, func(other *route) bool { return other.overtakes(now, a) }):
+		a.overtakenAt = time.Time{}
+	case a.overtakenAt.IsZero():
+		a.overtakenAt = now
+	case now.Sub(a.overtakenAt) >= minProgressTimeout:
+		return overtakenTimeout
+	}
+	return attemptTimeout
 }
 
 // recordFirstMessage measures the link by the time until the attempt's first result or heartbeat.

@@ -25,7 +25,7 @@ const lagMargin = 250 * time.Millisecond
 type route struct {
 	connection    *connection
 	health        failover.Health
-	attemptCount  int
+	attempts      []*attempt // The open ones, oldest first.
 	inFlightCount int
 	window        int           // Shrinks to what an overloaded gateway admitted.
 	progressAt    time.Time     // Of the newest verified result.
@@ -40,7 +40,7 @@ func (r *route) computeCapacity(now time.Time) int {
 	switch retryAt := r.health.GetRetryTime(); {
 	case retryAt.IsZero():
 		return r.window - r.inFlightCount
-	case now.Before(retryAt) || r.attemptCount > 0:
+	case now.Before(retryAt) || len(r.attempts) > 0:
 		return 0
 	}
 	return probeSize
@@ -51,6 +51,12 @@ func (r *route) computeCapacity(now time.Time) int {
 func (r *route) lagsBehind(other *route) bool {
 	return other.latency > 0 && r.latency > 2*other.latency+lagMargin &&
 		other.health.GetRetryTime().IsZero() && other.inFlightCount < other.window
+}
+
+// overtakes reports whether the gateway delivers results without a backlog to the lane of waiting, which is at another gateway.
+func (r *route) overtakes(now time.Time, waiting *attempt) bool {
+	return r != waiting.route && r.health.GetRetryTime().IsZero() && r.progressAt.Add(-r.latency).After(waiting.startedAt) &&
+		(len(r.attempts) == 0 || now.Sub(r.attempts[0].startedAt) < overtakenTimeout/2)
 }
 
 // recordProgress counts resultCount results of an attempt that began at startedAt.

@@ -63,19 +63,21 @@ type singleTransfer struct {
 	ctx    context.Context // Ends with the result.
 	events chan singleEvent
 
-	sentStage     stage // From this stage on, the gateway may hold the request.
-	startedAt     time.Time
-	stall         stallState
-	gatewaySet    *gatewaySet
-	gateways      []*connection // Of the shard that is asked, in the order of their use.
-	nextIndex     int
-	attempts      []*singleAttempt // The open ones, oldest first.
-	newest        *singleAttempt
-	retryAt       time.Time // If not zero, newest has failed and is replaced then.
-	hedgeCount    int
-	failureCount  int
-	overloadCount int
-	hasFailed     bool // A gateway has failed or refused since the last tick of the search timer.
+	sentStage        stage // From this stage on, the gateway may hold the request.
+	startedAt        time.Time
+	stall            stallState
+	watch            stallWatch
+	gatewaySet       *gatewaySet
+	gateways         []*connection // Of the shard that is asked, in the order of their use.
+	nextIndex        int
+	attempts         []*singleAttempt // The open ones, oldest first.
+	newest           *singleAttempt
+	retryAt          time.Time // If not zero, newest has failed and is replaced then.
+	postponedHedgeAt time.Time // Of the newest hedge that postponeHedge has moved.
+	hedgeCount       int
+	failureCount     int
+	overloadCount    int
+	hasFailed        bool // A gateway has failed or refused since the last tick of the search timer.
 }
 
 // startSingle reports false if pending must join a batch instead, as in a client that has ever had concurrent transfers.
@@ -124,10 +126,14 @@ func (s *singleTransfer) awaitResult() Result {
 			s.isExposed = s.isExposed || len(s.attempts) > 0
 			return s.newAbandonedResult(context.Cause(s.ctx))
 		case <-timer.C:
-			s.startHedgeOrRetry(time.Now())
+			if !s.postponeHedge() {
+				s.startHedgeOrRetry(time.Now())
+			}
 		case <-searchTicker.C:
 			switch {
-			case s.overloadCount > 0 && time.Since(s.startedAt) < overloadSearchDelay, s.isExplainedByStall(time.Now()):
+			case s.overloadCount > 0 && time.Since(s.startedAt) < overloadSearchDelay, s.isExplainedByStall(time.Now()),
+				s.isHandshaking() && time.Since(s.startedAt) < maxSilenceAfterConnect:
+			case time.Since(s.startedAt) < lightclient.SearchDelay+failover.MeasureLocalDelay():
 			case !s.isWaiting():
 				s.client.discovery.startSearch(searchOperatorCount)
 			case s.hasFailed:
@@ -139,12 +145,27 @@ func (s *singleTransfer) awaitResult() Result {
 			if !s.retryAt.IsZero() || !slices.Contains(s.gateways, s.newest.gateway) && s.newest.stage != stageDebited {
 				s.startAttempt(time.Now())
 			}
+		case <-s.watch.resumed:
+			s.startStandby(time.Now())
 		case event := <-s.events:
 			if result, isLast := s.handleEvent(time.Now(), event); isLast {
 				return result
 			}
 		}
 	}
+}
+
+// postponeHedge reports whether it has postponed the hedge that is due by the delay of this process. It does so once per stage.
+func (s *singleTransfer) postponeHedge() bool {
+	if !s.retryAt.IsZero() || s.newest.hedgeAt.Equal(s.postponedHedgeAt) {
+		return false
+	}
+	delay := failover.MeasureLocalDelay()
+	if delay > 0 {
+		s.newest.hedgeAt = time.Now().Add(min(delay, maxHedgeDelay))
+		s.postponedHedgeAt = s.newest.hedgeAt
+	}
+	return delay > 0
 }
 
 func (s *singleTransfer) startHedgeOrRetry(now time.Time) {
@@ -167,6 +188,11 @@ func (s *singleTransfer) startHedgeOrRetry(now time.Time) {
 // isWaiting reports whether a gateway holds the request. The shard is then probably stalled, with many phones that wait.
 func (s *singleTransfer) isWaiting() bool {
 	return slices.ContainsFunc(s.attempts, func(attempt *singleAttempt) bool { return attempt.stage >= stageWaiting })
+}
+
+// isHandshaking reports whether a gateway has accepted a connection, and is probably only slow with its TLS handshake.
+func (s *singleTransfer) isHandshaking() bool {
+	return slices.ContainsFunc(s.attempts, func(attempt *singleAttempt) bool { return attempt.stage == stageHandshaking })
 }
 
 // shouldProbe reports whether a request for the gateway list replaces the hedge that is due. Servers that accept a request and
@@ -269,8 +295,9 @@ func (s *singleTransfer) handleEvent(now time.Time, event singleEvent) (result R
 	case event.err != nil:
 		return s.handleFailure(now, attempt, event.err)
 	case !event.stallExpiresAt.IsZero():
-		if s.isCurrent(attempt) {
+		if s.isCurrent(attempt) && (attempt != s.watch.standby || !s.isHeld()) {
 			s.recordStallProof(now, attempt, event.stallExpiresAt)
+			s.updateWatch(attempt.gateway, event.stallHeight)
 		}
 	case event.receipt == nil:
 		if s.isCurrent(attempt) {
@@ -292,7 +319,8 @@ func (s *singleTransfer) handleEvent(now time.Time, event singleEvent) (result R
 			other.hedgeAt = time.Time{}
 		}
 		s.newest, s.retryAt = attempt, time.Time{}
-		s.hedgeCount, s.stall = 0, stallState{}
+		s.watch.stopRequest()
+		s.hedgeCount, s.stall, s.watch = 0, stallState{}, stallWatch{}
 		s.scheduleHedge(now, attempt, stageDebited)
 		s.selectShard(event.receipt.Counterparty.Shard)
 		s.recordDebit(result)

@@ -57,3 +57,14 @@ func TestPlatformWithoutStagesKeepsOnlyItsOldestAndNewestOverdueAttempt(t *testi
 	}
 	require.Len(t, pursued.attempts, 2)
 }
+
+func TestStallProofEndsTheBackoffOfEarlierFailures(t *testing.T) {
+	now, pursued := time.Now(), &singleTransfer{transfer: &transfer{}}
+	for range 6 { // Each gateway holds the request, and then stops.
+		attempt := &singleAttempt{gateway: &connection{bit: 1}, overloadCount: pursued.overloadCount}
+		pursued.gateways, pursued.attempts = []*connection{attempt.gateway}, []*singleAttempt{attempt}
+		pursued.recordStallProof(now, attempt, now.Add(protocol.StallProofLifetime))
+		pursued.handleFailure(now, attempt, io.ErrUnexpectedEOF)
+		require.Less(t, pursued.findNextStart().Sub(now), maxReconnectDelay)
+	}
+}

@@ -111,6 +111,23 @@ func (g *mockGateway) serveTransfer(writer http.ResponseWriter, request *http.Re
 	}
 }
 
+// serveWatch takes the gateway's resultDelay and witnessDelay for its backlog.
+func (g *mockGateway) serveWatch(writer http.ResponseWriter, request *http.Request) {
+	g.watchCount.Add(1)
+	ctx, fault := request.Context(), g.getFault()
+	if fault.refusesWatches {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+		return
+	}
+	for startedAt := time.Now(); g.shard.isStalled.Load() && !fault.claimsResumption; {
+		if !failover.Sleep(ctx, blockInterval) || time.Since(startedAt) >= single.StallReportInterval {
+			writer.WriteHeader(http.StatusNoContent)
+			return
+		}
+	}
+	failover.Sleep(ctx, time.Second+fault.resultDelay+fault.witnessDelay)
+}
+
 func (g *mockGateway) serveCredits(writer http.ResponseWriter, request *http.Request) {
 	if content := (&single.CreditsRequest{}); decodeBody(request, content) {
 		waitCtx, stopReports := g.startStallReports(writer, request)

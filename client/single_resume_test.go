@@ -43,7 +43,7 @@ func TestStallPastTheEndOfAnEpochCostsOnlyTheWitnessesInTheirTurn(t *testing.T) 
 				n.shards[0].setFaults(&gatewayFault{reportInterval: single.StallReportInterval, witnessDelay: test.requestedDelay})
 				n.shards[0].stallFor(test.stall)
 				_, cost := wallet.settlePayment(0)
-				require.Equal(t, []int64{1 + 2, 1 + 2}, []int64{cost.dialCount, cost.requestCount})
+				require.Equal(t, []int64{1 + 2 + 1, 1 + 2}, []int64{cost.dialCount, cost.requestCount}) // One dial is the watch.
 				require.InDelta(t, test.stall+test.expectedDelay, cost.duration, float64(time.Second))
 			})
 		})

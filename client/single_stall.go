@@ -25,15 +25,16 @@ type stallState struct {
 	postponedUntil time.Time // No hedge or retry starts earlier.
 }
 
-// recordStallProof makes held the only attempt, and postpones others until the proof expires.
+// recordStallProof closes the attempts other than held and the standby, and postpones new ones until the proof expires. Earlier
+// failures no longer lengthen any delay.
 func (s *singleTransfer) recordStallProof(now time.Time, held *singleAttempt, expiresAt time.Time) {
 	for _, other := range slices.Clone(s.attempts) {
-		if other != held {
+		if other != held && other != s.watch.standby {
 			s.closeAttempt(other)
 		}
 	}
 	s.stall = stallState{heldAttempt: held, expiresAt: expiresAt, postponedUntil: expiresAt}
-	s.newest, s.retryAt, s.hedgeCount = held, time.Time{}, 0
+	s.newest, s.retryAt, s.hedgeCount, s.overloadCount, held.overloadCount = held, time.Time{}, 0, 0, 0
 	s.scheduleHedge(now, held, stageWaiting)
 }
 

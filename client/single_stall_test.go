@@ -49,14 +49,14 @@ func (n *mockNetwork) countOpenRequestsAfter(delay time.Duration) <-chan int64 {
 	return counts
 }
 
-func TestProvenStallCostsOneConnectionPerShardAndNoDelay(t *testing.T) {
+func TestProvenStallCostsOneRequestPerShardOneWatchAndNoDelay(t *testing.T) {
 	const stall = 9 * time.Minute
 	for destination, expectedCount := range []int64{1, 2} {
 		runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
 			n.shards[destination].stallFor(stall)
 			openCounts := n.countOpenRequestsAfter(stall - time.Second)
 			_, cost := wallet.settlePayment(protocol.ShardID(destination))
-			require.Equal(t, []int64{expectedCount, expectedCount, 1}, []int64{cost.dialCount, cost.requestCount, <-openCounts})
+			require.Equal(t, []int64{expectedCount + 1, expectedCount, 1}, []int64{cost.dialCount, cost.requestCount, <-openCounts})
 			require.Less(t, cost.duration, stall+time.Second)
 		})
 	}
@@ -230,11 +230,13 @@ func TestPhoneDoesNotRepeatARequestThatAGatewayHolds(t *testing.T) {
 	})
 }
 
-func TestGatewayThatWithholdsAfterAStallCostsOneProofLifetime(t *testing.T) {
+func TestGatewayThatWithholdsAfterAnUnwatchedStallCostsOneProofLifetime(t *testing.T) {
 	for _, isReplaying := range []bool{false, true} {
 		runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
 			const stall = 5500 * time.Millisecond
-			n.shards[0].setFaults(&gatewayFault{reportInterval: time.Second, isWithholding: true, replaysStallProof: isReplaying})
+			n.shards[0].setFaults(&gatewayFault{
+				reportInterval: time.Second, isWithholding: true, replaysStallProof: isReplaying, refusesWatches: true,
+			})
 			n.shards[0].stallFor(stall)
 			time.AfterFunc(stall, func() { n.shards[0].repairIdleGateways() })
 			_, cost := wallet.settlePayment(0)

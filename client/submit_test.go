@@ -190,6 +190,40 @@ func TestPausedGatewayDelaysTransfersByUnderASecond(t *testing.T) {
 	})
 }
 
+func TestGatewayThatCensorsOneTransferDelaysItByUnderTwoSeconds(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		const transferCount = 1500
+		connected, recorder := n.newClient(client.Options{}), &resultRecorder{}
+		for index := range uint64(transferCount) {
+			if index%400 == 100 { // The gateways take turns, so one of three such transfers goes to the faulty one.
+				n.shards[0].gateways[0].fault.Store(&gatewayFault{censoredNonce: index + 1})
+			}
+			recorder.submitTransaction(t, connected, n.signTransfer(0, index+1))
+			time.Sleep(20 * time.Millisecond)
+		}
+		require.Equal(t, map[client.Status]int{client.StatusSettled: transferCount}, recorder.awaitResults(t))
+		require.Greater(t, recorder.maxLatency, time.Second, "no censored transfer went to the faulty gateway")
+		require.Less(t, recorder.maxLatency, 2*time.Second)
+	})
+}
+
+func TestBacklogAtAllGatewaysMovesNoTransferEarly(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		connected, recorder, nonce := n.newClient(client.Options{}), &resultRecorder{}, uint64(0)
+		for delay := time.Duration(0); delay < 3*time.Second; delay += 100 * time.Millisecond {
+			n.shards[0].setFaults(&gatewayFault{resultDelay: delay})
+			for range 25 {
+				nonce++
+				recorder.submitTransaction(t, connected, n.signTransfer(0, nonce))
+				time.Sleep(20 * time.Millisecond)
+			}
+		}
+		require.Equal(t, map[client.Status]int{client.StatusSettled: int(nonce)}, recorder.awaitResults(t))
+		_, elementCount := n.shards[0].countRequests()
+		require.EqualValues(t, nonce, elementCount)
+	})
+}
+
 func TestGatewayThatFallsBehindGetsOnlyProbesUntilItCatchesUp(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
 		connected, recorder, gateway, nonce := n.newClient(client.Options{}), &resultRecorder{}, n.shards[0].gateways[0], uint64(0)

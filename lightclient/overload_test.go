@@ -35,16 +35,19 @@ func (w *busyWitness) FetchClosingHash(ctx context.Context, shard protocol.Shard
 	return w.Provider.FetchClosingHash(ctx, shard, epoch)
 }
 
+func (f *fixture) proveReceiptAfterEpochChanges() (proof *protocol.ReceiptProof) {
+	f.shards[0].CloseEpochs(2, clienttest.Turnover{})
+	f.shards[0].Update(func(chain *ledgertest.Chain) {
+		result := chain.AppendTransactions(chain.SignTransfer(chain.GetAccount(2), f.owner.Address, 500))
+		proof = chain.ProveReceipts(result.Version.Header.Height, 0)
+	})
+	return proof
+}
+
 func TestReceiptOutlastsAnOverloadedWitnessAndKeepsItsProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, ledgertest.Options{})
-		shard := f.shards[0]
-		shard.CloseEpochs(2, clienttest.Turnover{})
-		var proof *protocol.ReceiptProof
-		shard.Update(func(chain *ledgertest.Chain) {
-			result := chain.AppendTransactions(chain.SignTransfer(chain.GetAccount(2), f.owner.Address, 500))
-			proof = chain.ProveReceipts(result.Version.Header.Height, 0)
-		})
+		shard, proof := f.shards[0], f.proveReceiptAfterEpochChanges()
 		f.clockOffset = 48 * time.Hour // The epoch of the proof has ended since it arrived.
 		source, idle := &mockProvider{Provider: shard}, &busyWitness{Provider: shard}
 		busy := &busyWitness{Provider: shard, availableAt: time.Now().Add(time.Minute)}
@@ -100,6 +103,42 @@ func TestSlowWitnessesAndSlowGatewaysStartNoSearch(t *testing.T) {
 			_, err = client.GetBalance(t.Context(), f.newToken(f.owner))
 			require.NoError(t, err)
 			require.Zero(t, searches.Load())
+		})
+	}
+}
+
+func TestReceiptOutlastsWitnessesThatAreSlowerThanTheirTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, ledgertest.Options{})
+		shard, proof := f.shards[0], f.proveReceiptAfterEpochChanges()
+		source, witness := &mockProvider{Provider: shard}, &slowWitness{shard, time.Now().Add(25 * time.Second)}
+		gateways := newGateways(0, source, witness, witness)
+		require.NoError(t, f.newClient(t, gateways).AwaitReceipts(t.Context(), gateways[0], proof, f.getTip().Time.Time()))
+		require.EqualValues(t, 1, source.chainCount.Load())
+	})
+}
+
+func TestReceiptFailsIfItsWitnessesStaySilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, ledgertest.Options{})
+		proof, gateways := f.proveReceiptAfterEpochChanges(), newGateways(0, f.shards[0], newSilentProvider(), newSilentProvider())
+		err := f.newClient(t, gateways).AwaitReceipts(t.Context(), gateways[0], proof, f.getTip().Time.Time())
+		require.ErrorIs(t, err, lightclient.ErrUnconfirmed)
+	})
+}
+
+func TestWalletWakesBehindAnyNumberOfSilentWitnesses(t *testing.T) {
+	for _, silentCount := range []int{4, 5, 12} {
+		runAfterSleep(t, func(t *testing.T, f *fixture) {
+			providers := []lightclient.Provider{f.shards[0]}
+			for range silentCount {
+				providers = append(providers, newSilentProvider())
+			}
+			gateways, startedAt := askInOrder(newGateways(0, append(providers, f.shards[0], f.shards[0])...)), time.Now()
+			tip, err := f.shards[0].FetchHeader(t.Context())
+			require.NoError(t, err)
+			require.NoError(t, f.newClient(t, gateways).VerifyHeader(t.Context(), gateways[0], tip))
+			require.Less(t, time.Since(startedAt), 12*time.Second)
 		})
 	}
 }

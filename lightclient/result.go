@@ -122,16 +122,19 @@ func (c *Client) VerifyReceipts(ctx context.Context, source *Gateway, proof *pro
 	return c.VerifyHeader(ctx, source, &proof.Header.Certified)
 }
 
-// AwaitReceipts is VerifyReceipts for a proof that arrived at receivedAt. While witnesses are overloaded it repeats their
-// confirmation until ctx ends, because fetching the proof again would add to their load.
+// AwaitReceipts is VerifyReceipts for a proof that arrived at receivedAt. It repeats the witnesses' confirmation until ctx ends
+// while they report overload, and maxWitnessTimeouts times if they are too slow. Fetching the proof again would add to their load.
 func (c *Client) AwaitReceipts(ctx context.Context, source *Gateway, proof *protocol.ReceiptProof, receivedAt time.Time) error {
 	shard, err := c.openShard(source.Shard)
 	if err := cmp.Or(err, verifyInclusion(source.Shard, proof)); err != nil {
 		return err
 	}
-	for {
+	for timeoutCount := 0; ; {
 		err := shard.verifyHeaderAt(ctx, source, &proof.Header.Certified, receivedAt)
 		delay := failover.FindRetryAfter(err)
+		if delay == 0 && errors.Is(err, errWitnessTimeout) && timeoutCount < maxWitnessTimeouts {
+			delay, timeoutCount = witnessRetryDelay, timeoutCount+1
+		}
 		if !errors.Is(err, ErrUnconfirmed) || delay == 0 || !failover.Sleep(ctx, failover.AddJitter(delay)) {
 			return err
 		}

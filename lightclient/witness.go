@@ -18,6 +18,8 @@ const (
 	witnessHedgeDelay = 500 * time.Millisecond
 	witnessRetryDelay = 50 * time.Millisecond // Doubles with each retry of a witness.
 	witnessTimeout    = 10 * time.Second      // From the time at which the response is known to exist.
+	// maxWitnessTimeouts bounds the repetitions of AwaitReceipts, after which its caller can search for other gateways.
+	maxWitnessTimeouts = 2
 	// proofTimeout is the time for a witness that does not confirm to prove its own history. A waking client adds
 	// the time that the source's chain took, which measures its own link.
 	proofTimeout = 3 * time.Second
@@ -26,6 +28,8 @@ const (
 	// maxForeignWitnesses bounds the gateways of other shards that replace unavailable witnesses.
 	maxForeignWitnesses = 6
 )
+
+var errWitnessTimeout = errors.New("too few responses")
 
 // witnessQuery asks witnesses whether they agree with source about the end of one epoch. It counts those that do. Every
 // other one is asked to prove its own history, which shardState.recordPage then holds against the source.
@@ -49,6 +53,7 @@ type witnessQuery struct {
 	isClosingDisputed atomic.Bool
 	hasSilentWitness  atomic.Bool           // A witness that was asked has not responded in time.
 	transientErr      atomic.Pointer[error] // The newest error of a witness that requests a retry.
+	asked             sync.Map              // The keys are of type *Gateway.
 	examined          sync.Map              // The keys are of type examination.
 	examinations      sync.WaitGroup
 }
@@ -99,22 +104,27 @@ func (q *witnessQuery) gatherListedWitnesses(ctx context.Context, gateways []*Ga
 		}
 		return failover.Sleep(ctx, delay)
 	}
-	go func() {
-		timeout := witnessTimeout
-		if q.isOptional && awaitClaim(ctx, 0) {
-			timeout = 2*q.shard.config.HedgeDelay + q.claimDelay
-		}
-		awaitClaim(ctx, timeout)
-		cancel(fmt.Errorf("too few responses within %s", timeout))
-	}()
 	operators := []string{q.source.Operator}
 	witnesses, reachedCount := q.listWitnesses(gateways)
 	if q.isSettled { // Any of them may have disputed this header during a wake-up.
 		reachedCount = len(witnesses)
 	}
+	askAll := make(chan struct{})
+	go func() {
+		timeout := witnessTimeout
+		if q.isOptional && awaitClaim(ctx, 0) {
+			timeout = 2*q.shard.config.HedgeDelay + q.claimDelay
+		}
+		if awaitClaim(ctx, timeout) && awaitClaim(ctx, failover.MeasureLocalDelay()) && !q.isOptional &&
+			slices.ContainsFunc(witnesses, q.isUnasked) {
+			close(askAll) // The hedges have backed off, and any number of silent witnesses can precede one that responds.
+			awaitClaim(ctx, witnessTimeout)
+		}
+		cancel(fmt.Errorf("%w within %s", errWitnessTimeout, timeout))
+	}()
 	plan := failover.Plan[*Gateway, *protocol.Hash]{
 		Endpoints: witnesses, RequiredCount: q.shard.config.Witnesses, MinAskedCount: reachedCount,
-		HedgeDelay: witnessHedgeDelay, SendRequest: q.askWitness, ShouldDrain: true,
+		HedgeDelay: witnessHedgeDelay, AskAll: askAll, SendRequest: q.askWitness, ShouldDrain: true,
 		AwaitRetry: func(ctx context.Context, retryCount int, err error) bool {
 			delay := max(witnessRetryDelay<<retryCount-witnessRetryDelay, failover.FindRetryAfter(err))
 			return q.claimKnown != nil && awaitClaim(ctx, failover.AddJitter(delay))
@@ -147,6 +157,11 @@ func (q *witnessQuery) gatherListedWitnesses(ctx context.Context, gateways []*Ga
 		err = fmt.Errorf("%w: the end of epoch %d of shard %d: %w", ErrUnconfirmed, q.epoch, q.shard.id, err)
 	}
 	return cmp.Or(q.shard.checkHalted(), err)
+}
+
+func (q *witnessQuery) isUnasked(witness *Gateway) bool {
+	_, isAsked := q.asked.Load(witness)
+	return !isAsked
 }
 
 func (q *witnessQuery) recordConfirmation(witness *Gateway, hash *protocol.Hash) {
@@ -211,6 +226,7 @@ func (q *witnessQuery) isClaimed(hash *protocol.Hash) bool {
 // askWitness returns the witness's closing hash, or nil if it confirms that the epoch is open. Unless the query is
 // on time, the request lasts getReachTimeout even if ctx ends, so that fast Byzantine gateways cannot cut an honest witness off.
 func (q *witnessQuery) askWitness(ctx context.Context, witness *Gateway) (*protocol.Hash, error) {
+	q.asked.Store(witness, nil)
 	requestCtx := ctx
 	if !q.isOnTime {
 		var cancel context.CancelFunc

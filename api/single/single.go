@@ -22,6 +22,12 @@ const (
 	// CreditsPath takes a POST of a CreditsRequest at a gateway of the recipients' shard. Each query gets one Message.
 	CreditsPath = "/v1/credits"
 
+	// WatchPath takes a GET with WatchHeightParameter. The response has no body. Status 200 states that the
+	// shard has a later block, and that the results of held requests are due. Status 204 follows after StallReportInterval without one.
+	WatchPath = "/v1/resumption"
+	// WatchHeightParameter is the query parameter with the height of a stall proof.
+	WatchHeightParameter = "after_height"
+
 	// HoldQuery is the query with which either path permits stall reports. While the shard is stalled, the gateway sends one per
 	// StallReportInterval and holds the request. A response that ends after a report releases the request, and leaves a
 	// transaction in the gateway's pool.

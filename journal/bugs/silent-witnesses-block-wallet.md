@@ -6,6 +6,6 @@
 
 **Fix.** The doubling exists for gateways that are all slow. It now starts again when a further witness confirms, since that shows that they are not.
 
-**Limit.** With four silent witnesses ahead of the first that responds, an attempt still ends before it is asked.
+With four silent witnesses ahead of the first that responds, an attempt still ended before that one was asked. So when the 10 s end, all remaining witnesses are asked, and get 10 s more.
 
-**Test.** `TestWalletWakesWhileThreeOfSixGatewaysAreSilent`.
+**Tests.** `TestWalletWakesWhileThreeOfSixGatewaysAreSilent` and `TestWalletWakesBehindAnyNumberOfSilentWitnesses`.

@@ -23,6 +23,7 @@ const (
 var classByPath = map[string]class{
 	single.TransferPath:                      classSubmit,
 	single.CreditsPath:                       classCredits,
+	single.WatchPath:                         classCredits,
 	api.GatewayServiceSubmitProcedure:        classSubmit,
 	api.GatewayServiceSubmitOneProcedure:     classSubmit,
 	api.GatewayServiceWatchCreditsProcedure:  classCredits,

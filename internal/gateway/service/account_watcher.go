@@ -12,8 +12,8 @@ import (
 const (
 	// stallTimeout is the time without a commit after which clients find a proof stale.
 	stallTimeout = lightclient.DefaultMaxHeaderAge + time.Second
-	// idleProofsPerCoreSecond is divided between all feeds. It takes about 2% of the CPU time.
-	idleProofsPerCoreSecond = 100
+	// idleProofsPerCoreSecond is divided between all feeds. It takes up to about 15% of the CPU time.
+	idleProofsPerCoreSecond = 1000
 )
 
 // accountWatcher wakes the feeds of the accounts that a commit has given new entries. It wakes the others only when the

@@ -42,10 +42,7 @@ func TestWatcherWakesAnIdleFeedOnlyWhenTheShardStallsOrResumes(t *testing.T) {
 func TestManyFeedsLengthenOnlyTheIntervalsThatClientsPermit(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	for range 100 * 2 * idleProofsPerCoreSecond {
-		_, stop := f.service.accounts.watchAccount(protocol.Address{})
-		defer stop()
-	}
+	f.addIdleFeeds(100 * 2 * idleProofsPerCoreSecond)
 	for maxIntervalMillis, expected := range map[uint32]uint32{0: 1000, 90_000: 90_000} {
 		stream, err := f.StreamEntries(f.ctx,
 			&api.StreamEntriesRequest{Token: f.newToken(7), Follow: true, MaxProofIntervalMs: maxIntervalMillis})
@@ -59,10 +56,7 @@ func TestManyFeedsLengthenOnlyTheIntervalsThatClientsPermit(t *testing.T) {
 func TestFeedWithALongIntervalGetsEntriesStallsAndItsExpiry(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	for range 1000 * idleProofsPerCoreSecond {
-		_, stop := f.service.accounts.watchAccount(protocol.Address{})
-		defer stop()
-	}
+	f.addIdleFeeds(1000 * idleProofsPerCoreSecond)
 	account := f.source.GetAccount(7)
 	openFeed := func(token []byte) *api.ServerStream[api.StreamEntriesResponse] {
 		stream, err := f.StreamEntries(f.ctx, &api.StreamEntriesRequest{Token: token, Follow: true, MaxProofIntervalMs: 1_000_000})
@@ -85,4 +79,18 @@ func TestFeedWithALongIntervalGetsEntriesStallsAndItsExpiry(t *testing.T) {
 	for stream.Receive() {
 	}
 	requireRefusal(t, "INVALID_TOKEN", stream.Err())
+}
+
+func (f *fixture) addIdleFeeds(count int) {
+	f.service.accounts.mutex.Lock()
+	defer f.service.accounts.mutex.Unlock()
+	f.service.accounts.feedCount += count
+}
+
+func TestFullGatewayProvesEachIdleFeedWithinThirteenSeconds(t *testing.T) {
+	watcher := newAccountWatcher(1)
+	for range 12_500 {
+		watcher.watchAccount(protocol.Address{})
+	}
+	require.Less(t, watcher.computeProofInterval(), 13*time.Second)
 }

@@ -75,6 +75,7 @@ type Service struct {
 
 	heldRequests *fairshare.Pool // The single requests that wait through a stall.
 	heldCount    atomic.Uint64   // Of all requests that have been held.
+	watches      *fairshare.Pool // The requests to single.WatchPath.
 	singleTimers sharedTimers
 	headerProof  atomic.Pointer[cachedHeaderProof]
 
@@ -94,6 +95,7 @@ func New(config Config) *Service {
 		retryQueue:     newWorkQueue(width, func() bool { return false }),
 		signatureQueue: newWorkQueue(width, func() bool { return false }),
 		heldRequests:   fairshare.NewPool(maxHeldRequests, singleLifetime), // No lease of it is idle.
+		watches:        fairshare.NewPool(maxWatches, singleLifetime),
 		chains:         newChainCache(config.Chain),
 		accounts:       newAccountWatcher(config.CoreCount),
 		startedAt:      time.Now(),

@@ -30,6 +30,7 @@ var errHalfClosed = api.NewRefusal(api.RefusalCode_REFUSAL_CODE_PENDING, "%s", e
 func (s *Service) registerSingleHandlers(mux *http.ServeMux) {
 	mux.Handle("POST "+single.TransferPath, newSingleHandler(s, single.TransferPath, s.serveTransfer))
 	mux.Handle("POST "+single.CreditsPath, newSingleHandler(s, single.CreditsPath, s.serveCredits))
+	mux.Handle("GET "+single.WatchPath, s.requireCaughtUp(http.HandlerFunc(s.serveWatch)))
 }
 
 func isSingleRequest(request *http.Request) bool {

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -16,6 +17,8 @@ type Plan[E Endpoint, T any] struct {
 	// FirstHedgeDelay, if not 0, replaces HedgeDelay until a response is accepted. When no endpoint responds
 	// they are probably all overloaded, and a hedge adds to that.
 	FirstHedgeDelay time.Duration
+	// AskAll, if not nil, is closed to have all remaining endpoints asked.
+	AskAll <-chan struct{}
 	// IsProgressing, if not nil, suppresses a hedge while it returns true.
 	IsProgressing func() bool
 	// SendRequest runs in its own goroutine. Its errors count against the endpoint's health.
@@ -49,6 +52,7 @@ func (p Plan[E, T]) Gather(ctx context.Context) error {
 	retries := make(chan struct{}, len(p.Endpoints))
 	var hasResponded []bool // One element per endpoint that was asked.
 	failures := &endpointsError{}
+	var localDelay time.Duration // If not 0, it postpones the hedge that is due.
 	startedAt, timer := time.Now(), time.NewTimer(p.HedgeDelay)
 	defer timer.Stop()
 	for acceptedCount, hedgeCount := 0, 0; acceptedCount < p.RequiredCount; {
@@ -60,14 +64,21 @@ func (p Plan[E, T]) Gather(ctx context.Context) error {
 			hasResponded = append(hasResponded, false)
 			requests.Go(func() { responses <- p.askEndpoint(ctx, index, retries) })
 		}
-		timer.Reset(max(p.getHedgeDelay(acceptedCount), time.Since(startedAt)))
+		timer.Reset(cmp.Or(localDelay, max(p.getHedgeDelay(acceptedCount), time.Since(startedAt))))
+		isPostponed := localDelay > 0
+		localDelay = 0
 		select {
 		case <-ctx.Done():
 			return failures.joinWith(context.Cause(ctx))
 		case <-timer.C:
-			if p.IsProgressing == nil || !p.IsProgressing() {
+			if !isPostponed {
+				localDelay = MeasureLocalDelay()
+			}
+			if localDelay == 0 && (p.IsProgressing == nil || !p.IsProgressing()) {
 				hedgeCount++
 			}
+		case <-p.AskAll:
+			hedgeCount, p.AskAll = len(p.Endpoints), nil
 		case <-retries:
 			hedgeCount++
 		case received := <-responses:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -55,6 +56,30 @@ func TestHedgesAgainstSlowEndpointsBackOff(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 4, slow.requestCount.Load(), "at 0, 1, 2 and 4 s")
 	})
+}
+
+func TestRunQueueOfTheProcessPostponesAHedge(t *testing.T) {
+	const busyCount, turnDuration = 20, time.Millisecond
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	for range busyCount {
+		go func() {
+			for ; t.Context().Err() == nil; runtime.Gosched() {
+				for startedAt := time.Now(); time.Since(startedAt) < turnDuration; {
+					continue
+				}
+			}
+		}()
+	}
+	var maxDuration time.Duration
+	for range 3 { // The scheduler lets a goroutine pass the queue once in 61 turns.
+		startedAt := time.Now()
+		require.NoError(t, Plan[*mockEndpoint, *mockEndpoint]{
+			Endpoints: []*mockEndpoint{{latency: time.Hour}, {}}, RequiredCount: 1, HedgeDelay: time.Millisecond,
+			SendRequest: sendMockRequest, AcceptResponse: func(_, _ *mockEndpoint) error { return nil },
+		}.Gather(t.Context()))
+		maxDuration = max(maxDuration, time.Since(startedAt))
+	}
+	require.Greater(t, maxDuration, runQueuePassCount*minRunQueueDelay)
 }
 
 func TestSilentEndpointDelaysFewRequests(t *testing.T) {

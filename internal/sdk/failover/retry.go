@@ -4,11 +4,18 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"time"
 )
 
 // maxRetryAfter caps the delay that an untrusted server can request.
 const maxRetryAfter = 5 * time.Second
+
+// A request on a new connection passes through the run queue about runQueuePassCount times. A pass below minRunQueueDelay is ignored.
+const (
+	runQueuePassCount = 8
+	minRunQueueDelay  = 10 * time.Millisecond
+)
 
 // TransientError is an error after which the same request may succeed.
 type TransientError interface {
@@ -55,4 +62,15 @@ func Sleep(ctx context.Context, delay time.Duration) bool {
 		}
 	}
 	return ctx.Err() == nil
+}
+
+// MeasureLocalDelay returns how much of a request's latency this process's own run queue explains. In a process with thousands of
+// clients that can be many seconds, and each hedge or repetition would add to it.
+func MeasureLocalDelay() time.Duration {
+	startedAt := time.Now()
+	runtime.Gosched()
+	if delay := time.Since(startedAt); delay >= minRunQueueDelay {
+		return runQueuePassCount * delay
+	}
+	return 0
 }

@@ -1,0 +1,86 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
+)
+
+// keepFaultOfHolder repairs each gateway of the shard except the first that gets a request.
+func (s *mockShard) keepFaultOfHolder() {
+	time.AfterFunc(100*time.Millisecond, func() {
+		for _, gateway := range s.gateways {
+			if gateway.openRequestCount.Load() == 0 {
+				gateway.fault.Store(&reportsStalls)
+			}
+		}
+	})
+}
+
+func (s *mockShard) countWatches() (count int64) {
+	for _, gateway := range s.gateways {
+		count += gateway.watchCount.Load()
+	}
+	return count
+}
+
+func TestFaultyGatewayDelaysAPhoneByUnderThreeSecondsAfterAStall(t *testing.T) {
+	for name, fault := range map[string]gatewayFault{
+		"withholding": {reportInterval: time.Second, isWithholding: true},
+		"replaying":   {reportInterval: time.Second, isWithholding: true, replaysStallProof: true},
+		"releasing":   {reportInterval: time.Second, isWithholding: true, releasesRequests: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, stall := range []time.Duration{1500 * time.Millisecond, 5500 * time.Millisecond, 90 * time.Second} {
+				runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+					n.shards[0].setFaults(&fault)
+					n.shards[0].stallFor(stall)
+					n.shards[0].keepFaultOfHolder()
+					_, cost := wallet.settlePayment(0)
+					require.Less(t, cost.duration-stall, 3*time.Second)
+				})
+			}
+		})
+	}
+}
+
+func TestFaultyGatewayCannotPostponeTheWitnessesAfterAStall(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{EpochDuration: time.Minute}, func(t *testing.T, n *mockNetwork) {
+		const stall = 70 * time.Second
+		wallet := n.newPhone()
+		wallet.settlePayment(0)
+		time.Sleep(55 * time.Second)
+		n.shards[0].setFaults(&gatewayFault{reportInterval: time.Second, witnessDelay: time.Hour})
+		n.shards[0].stallFor(stall)
+		n.shards[0].keepFaultOfHolder()
+		_, cost := wallet.settlePayment(0)
+		require.Less(t, cost.duration-stall, 3*time.Second)
+	})
+}
+
+func TestFalseReportOfAResumptionCostsOneRequest(t *testing.T) {
+	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+		const stall = 5 * time.Minute
+		fault := reportsStalls
+		fault.claimsResumption = true
+		n.shards[0].setFaults(&fault)
+		n.shards[0].stallFor(stall)
+		_, cost := wallet.settlePayment(0)
+		require.Equal(t, []int64{2, 1}, []int64{cost.requestCount, n.shards[0].countWatches()})
+		require.Less(t, cost.duration, stall+time.Second)
+	})
+}
+
+func TestFullGatewaysGetAtMostTwoWatchesFromAPhone(t *testing.T) {
+	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+		fault := releasesRequests
+		fault.refusesWatches = true
+		n.shards[0].setFaults(&fault)
+		n.shards[0].stallFor(5 * time.Minute)
+		wallet.settlePayment(0)
+		require.EqualValues(t, 2, n.shards[0].countWatches())
+	})
+}

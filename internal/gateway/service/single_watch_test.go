@@ -1,0 +1,52 @@
+package service
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/api/single"
+	"github.com/nalora/nalora/internal/httpserver/fairshare"
+)
+
+func (f *fixture) sendWatch(t *testing.T, height any) (statusCode int) {
+	url := fmt.Sprintf("%s%s?%s=%v", f.url, single.WatchPath, single.WatchHeightParameter, height)
+	request, err := http.NewRequestWithContext(f.ctx, http.MethodGet, url, nil)
+	assert.NoError(t, err)
+	response, err := f.httpClient.Do(request)
+	if !assert.NoError(t, err) {
+		return 0
+	}
+	assert.NoError(t, response.Body.Close())
+	return response.StatusCode
+}
+
+func TestWatchEndsAfterTheNextBlockAndTheBacklog(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.service.watches = fairshare.NewPool(1, time.Hour)
+	height, heldCount := f.appliedHeight, int64(400*f.service.config.CoreCount)
+	held := f.service.heldRequests.NewLease(fairshare.Source{}, func() {})
+	require.Equal(t, http.StatusBadRequest, f.sendWatch(t, "tip"))
+	time.Sleep(maxBlockInterval)
+
+	held.Resize(maxHeldBesideWatches)
+	require.Equal(t, http.StatusTooManyRequests, f.sendWatch(t, height), "held requests precede watches")
+	held.Resize(heldCount)
+	statusCodes := make(chan int)
+	go func() { statusCodes <- f.sendWatch(t, height) }()
+	require.Eventually(t, func() bool { return f.service.watches.GetUsage() == 1 }, 10*time.Second, time.Millisecond)
+	require.Equal(t, http.StatusTooManyRequests, f.sendWatch(t, height), "the pool is full")
+
+	resumedAt := time.Now()
+	f.commitBatches(0)
+	require.Equal(t, http.StatusOK, <-statusCodes)
+	require.GreaterOrEqual(t, time.Since(resumedAt), minWatchDelay+400*resultSpacing)
+	require.Equal(t, http.StatusOK, f.sendWatch(t, height), "a watch can arrive after the stall")
+	f.commitBatches(0)
+	require.Equal(t, http.StatusTooManyRequests, f.sendWatch(t, height+1000), "the shard is running")
+}
