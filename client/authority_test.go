@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 const feeEpochDuration = 20 * time.Second
@@ -100,6 +102,45 @@ func TestFeeThatRisesInAnOutageIsNoDefaultLimit(t *testing.T) {
 		result := requirePayment(t, host, n.newPayment("invoice", 0), client.StatusRefused)
 		requireRefusal(t, result.Err, api.RefusalCode_REFUSAL_CODE_FEE_ABOVE_LIMIT)
 		requirePayment(t, host, n.newPayment("invoice", 0), client.StatusSettled)
+	})
+}
+
+func TestUnchangedFeeIsTheDefaultLimitAfterAnOutage(t *testing.T) {
+	runOnNetwork(t, feeOptions, func(t *testing.T, n *mockNetwork) {
+		var isDown atomic.Bool
+		host := openAccount(n.newOutageClient(&isDown), n.GetAccount(0, 1))
+		requirePayment(t, host, n.newPayment("", 0), client.StatusSettled)
+		time.Sleep(feeEpochDuration + time.Second)
+		isDown.Store(true)
+		time.AfterFunc(feeEpochDuration+5*time.Second, func() { isDown.Store(false) })
+		requirePayment(t, host, n.newPayment("invoice", 0), client.StatusSettled)
+	})
+}
+
+func TestTariffFromBeforeTheClosingBlockIsNotTheFeeInForce(t *testing.T) {
+	runOnNetwork(t, feeOptions, func(t *testing.T, n *mockNetwork) {
+		n.scheduleFee(700)
+		var replayed []byte
+		for proof := (protocol.TariffProof{}); ; time.Sleep(10 * time.Millisecond) {
+			response, err := n.shards[0].gateways[0].GetTariff(t.Context(), nil)
+			require.NoError(t, errors.Join(err, codec.Decode(response.GetTariffProof(), &proof)))
+			if proof.Tariff.Fee == 700 {
+				break
+			}
+			replayed = response.GetTariffProof()
+		}
+		for _, gateway := range n.shards[0].gateways[1:] {
+			gateway.fault.Store(&gatewayFault{laggingTariff: replayed})
+		}
+		time.Sleep(5 * time.Second)
+		for range 10 {
+			connected := n.newClient(client.Options{})
+			_, err := openAccount(connected, n.GetAccount(0, 1)).GetBalance(t.Context())
+			require.NoError(t, err)
+			tariff, err := connected.GetTariff(t.Context(), 0)
+			require.NoError(t, err)
+			require.EqualValues(t, 700, tariff.Fee)
+		}
 	})
 }
 

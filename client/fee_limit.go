@@ -55,7 +55,8 @@ func (a *Account) findCallStart(ctx context.Context) callStart {
 }
 
 // findDefaultFeeLimit returns the fee in force if its epoch had begun at start. Gateways prove only the current fee, so after a
-// later epoch change the limit is at most the fee that was known to be in force at start, or 0 if none was.
+// later epoch change the limit is at most the fee that was known to be in force at start. If none was, it is 0, unless the fee equals
+// the last one that the client knew.
 func (c *Client) findDefaultFeeLimit(ctx context.Context, start callStart) (uint64, error) {
 	tariff, err := c.getEpochTariff(ctx, start.shard)
 	if err != nil {
@@ -69,7 +70,8 @@ func (c *Client) findDefaultFeeLimit(ctx context.Context, start callStart) (uint
 	switch {
 	case tariff.epoch <= start.epoch || lateness <= 0 || (isRecent && !start.hasFee):
 		return tariff.Fee, nil
-	case isRecent || start.isFeeCurrent || (start.hasFeeEpoch && tariff.epoch == start.feeEpoch+1):
+	case isRecent || start.isFeeCurrent || (start.hasFee && start.fee == tariff.Fee) ||
+		(start.hasFeeEpoch && tariff.epoch == start.feeEpoch+1):
 		return min(tariff.Fee, start.fee), nil
 	}
 	return 0, nil

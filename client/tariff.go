@@ -87,7 +87,11 @@ func (c *Client) acceptTariff(ctx context.Context, source *lightclient.Gateway, 
 	if header.IsClosing() {
 		tariff.epoch++
 	}
-	if checkpoint, _ := c.GetCheckpoint(source.Shard); checkpoint.Document.Epoch == tariff.epoch && checkpoint.Closing != nil {
+	checkpoint, _ := c.GetCheckpoint(source.Shard)
+	if tariff.epoch < checkpoint.Document.Epoch { // The parent of the closing header is accepted at any age.
+		return nil, fmt.Errorf("%w: the tariff is of epoch %d, expected %d", lightclient.ErrBehind, tariff.epoch, checkpoint.Document.Epoch)
+	}
+	if checkpoint.Document.Epoch == tariff.epoch && checkpoint.Closing != nil {
 		tariff.beganBy = checkpoint.Closing.Time
 	}
 	c.recordBlockTime(source.Shard, header.Time)

@@ -16,3 +16,6 @@ The reproducer was adapted to block only submissions, because a proxy now signs 
 `TestStoredFeeOfAnEarlierEpochIsNoLimit` covers the stored fee.
 
 **After an independent test of the fix.** The proxy checked the key before it called `Pay`, so a rise during that check counted as earlier than the call. `Account.StartCall` now records the start where a request arrives: in the proxy, the npm package and the commands (`TestProxyKeepsTheFeeLimitOfTheRequestsArrival`).
+
+**An unchanged fee after an outage.** A client whose last fee was of an earlier epoch signed the limit 0 if an outage outlasted the epoch of its call. It now accepts the fee if that equals the last one that it knew
+(`TestUnchangedFeeIsTheDefaultLimitAfterAnOutage`). Gateways prove only the current fee, so it also accepts one that fell before the call and returned to exactly that value during it.

@@ -13,3 +13,6 @@
 **Test.** `TestIdleClientReadsTheFeeOfANewEpoch` in `client`.
 
 **A lagging gateway** cannot give a new client the fee of an epoch that has ended, because witnesses must confirm that an overdue epoch is open (`TestNewClientIgnoresTheFeeOfALaggingGateway`). Asking all gateways as well was tried, and only added requests in a stall.
+
+**A replayed proof,** found by an independent test of the clients at df4fcc2. The parent of a closing header is accepted at any age, so one gateway could serve the previous epoch's fee under it. A tariff of an epoch before the
+checkpoint's now fails, and the query asks another gateway (`TestTariffFromBeforeTheClosingBlockIsNotTheFeeInForce`).
