@@ -54,3 +54,10 @@
 - **Fix:** the run extends its search until block time is 10 minutes and 10 s past its own start, unless the ignored batch finishes earlier. The newest entry of the batch is no bound, because a resumed run can sign without leaving one.
 - **Cost:** that wait, in each run that passes an ignored batch.
 - **Test:** `TestIgnoredBatchIsPassedOnlyAfterItsSigningsExpire`.
+
+## A batch of an earlier version, resumed beside a running one
+
+- **Found by** an independent test of payouts at df4fcc2.
+- **Symptom:** a later batch passed a killed batch of version 3 without a mark, so the resumed one did not wait, and both paid a shared row.
+- **Fix:** the later batch is now refused, or has the mark of `--ignore-batch`. A batch of version 1 or 2 has no record to wait for, so on resumption it waits for every earlier batch with an ID.
+- **Test:** `TestResumedBatchOfEarlierVersionWaitsForRunningBatch`.

@@ -97,9 +97,11 @@ func (h *batchHistory) canRetry(batchName string, rejected rejection) bool {
 func (f *duplicateFinder) findOpenBatch(ignoredIDs []string) (newest *openBatch) {
 	// A batch that has sent payments was accepted before. A later one waits for it, unless it ignores it or sees no record of it.
 	history, isAccepted := &f.batches, f.journal.hasSentPayments()
+	// Versions 1 and 2 wrote no record before their rows, so a batch with an ID that precedes the record has not waited.
+	lacksID := f.journal.commitment == nil || f.journal.commitment.getID() == ""
 	for other, name := range f.listOtherBatches(func(other commitment, isEarlier bool) bool {
 		if isEarlier {
-			return !isAccepted
+			return !isAccepted || (lacksID && other.getID() != "")
 		}
 		return f.isResumed && (other.isOvertaking() || f.mayBeOutsideWindow(other.time, other.sequence))
 	}) {

@@ -121,8 +121,8 @@ func TestWaitsEndWhileBlockTimeStandsStill(t *testing.T) {
 // commitAsVersion3 records file without an ID, and returns a function that executes its row at index under the next key.
 func commitAsVersion3(t *testing.T, file *payout.File, ledger *mockLedger) (executeRow func(index int, status client.Status)) {
 	_, err := ledger.Pay(t.Context(), client.Payment{
-		Key: file.Path, Recipient: payerAddress, Amount: 1, Reference: []byte(payout.ComputeCommitmentReference(file.Rows)),
-		MaxFee: new(uint64(fee)),
+		Key: payout.DeriveCommitmentKey(file.Path), Recipient: payerAddress, Amount: 1,
+		Reference: []byte(payout.ComputeCommitmentReference(file.Rows)), MaxFee: new(uint64(fee)),
 	})
 	require.NoError(t, err)
 	return func(index int, status client.Status) {
@@ -277,5 +277,20 @@ func TestBatchOlderThanTheWindowDoesNotRunBesideAnother(t *testing.T) {
 			requireRun(t, vfs.NewMem(), files[0], ledger, options, 2, "")
 			requireRun(t, vfs.NewMem(), files[1], ledger, options, 0, resemblance)
 		})
+	}
+}
+
+func TestResumedBatchOfEarlierVersionWaitsForRunningBatch(t *testing.T) {
+	for _, hasCommitment := range []bool{true, false} {
+		ledger, may, options := newMockLedger(), buildFile("may", "1 power", "5 rent"), payout.Options{}
+		if hasCommitment {
+			commitAsVersion3(t, may, ledger)
+			options.IgnoredBatchIDs = []string{string(ledger.entries[0].Reference[len("payout batch "):][:16])}
+		}
+		ledger.executePayment(client.Payment{
+			Key: payout.DeriveFirstKey(may.Path, may.Rows[0].Payment), Recipient: recipient, Amount: 1, Reference: []byte("power"),
+		}, client.StatusSettled)
+		interruptRun(t, buildFile("june", "2 water", "5 rent"), ledger, options)
+		requireRun(t, vfs.NewMem(), may, ledger, payout.Options{}, 0, unfinishedBatch)
 	}
 }
