@@ -8,6 +8,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -162,7 +163,7 @@ func (s *shardState) linkPages(ctx context.Context, source *Gateway, candidate *
 func (s *shardState) requestProof(gateway *Gateway, timeout time.Duration, fetchProof func(context.Context) (*page, error)) *page {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	proved, err := fetchProof(ctx)
+	proved, err := failover.RetryTransient(ctx, func() (*page, error) { return fetchProof(ctx) })
 	if err != nil || proved == nil {
 		return nil
 	}
