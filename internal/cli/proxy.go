@@ -19,7 +19,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
-	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/client/sshagent"
 	"github.com/nalora/nalora/internal/cli/wallet/proxy"
 	"github.com/nalora/nalora/internal/httpserver"
@@ -158,21 +157,18 @@ func (o *proxyOptions) selectDefaultTokenPath(command *cobra.Command, wallet *op
 	return defaultPath
 }
 
-// recordProxyUpgrade returns the time at which a proxy first found the state directory as an earlier release left it, or the zero time.
-// Such a directory has a checkpoint without a height. It must be called before any request.
+// recordProxyUpgrade returns the time at which a proxy of this release first used the state directory. One of an earlier release may
+// have run until then, with any directory.
 func recordProxyUpgrade(wallet *openedWallet) (time.Time, error) {
-	path, checkpoints := filepath.Join(wallet.stateDirectory, "proxy.upgraded"), client.NewFileStore(wallet.stateDirectory)
-	network, shard := wallet.client.GetNetwork().ID, wallet.account.GetAddress().Shard
-	checkpoint, _ := checkpoints.LoadCheckpoint(network, shard) // The first request reports a damaged one.
-	if checkpoint != nil && checkpoints.LoadHeight(network, shard) == 0 {
-		if err := atomicfile.Create(path, nil, 0o600); err != nil && !errors.Is(err, fs.ErrExist) {
-			return time.Time{}, err
-		}
+	path := filepath.Join(wallet.stateDirectory, "proxy.upgraded")
+	if err := atomicfile.Create(path, nil, 0o600); err != nil && !errors.Is(err, fs.ErrExist) {
+		return time.Time{}, err
 	}
-	if info, err := os.Stat(path); err == nil {
-		return info.ModTime(), nil
+	info, err := os.Stat(path)
+	if err != nil {
+		return time.Time{}, err
 	}
-	return time.Time{}, nil
+	return info.ModTime(), nil
 }
 
 // openListener loads renewed certificates until the command ends.

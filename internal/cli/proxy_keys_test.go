@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -50,7 +51,9 @@ func (f *keyFixture) callKeyRoutes(key string) []map[string]any {
 
 func TestEveryRouteReadsAKeyTheSameWayOrRefusesIt(t *testing.T) {
 	f := newKeyFixture(t)
-	f.proxy = f.startProxy()
+	stateDirectory := t.TempDir()
+	backdateProxyState(t, stateDirectory)
+	f.proxy = f.startProxy("--state", stateDirectory)
 	acceptedKeys := []string{"Müller-1", "Mu\u0308ller-1", "a b", "a+b", "a/../b?c#d", "50% off", `Anna's "rent"`, "a\tb", "A B", "請求"}
 	for _, key := range acceptedKeys {
 		responses := f.callKeyRoutes(key)
@@ -135,7 +138,9 @@ func TestRunningProxyFindsAKeyThatAnotherHostPaidInAnotherEncoding(t *testing.T)
 
 func TestAmbiguousKeyIsNotRefusedWhileItsPaymentCanBePending(t *testing.T) {
 	f := newKeyFixture(t)
-	f.proxy = f.startProxy("--timeout=5s")
+	stateDirectory := t.TempDir()
+	backdateProxyState(t, stateDirectory)
+	f.proxy = f.startProxy("--timeout=5s", "--state", stateDirectory)
 	_, account := openDevnetAccount(t, f.network)
 	require.NoError(t, account.SyncKeys(t.Context()))
 	f.signalNodes(f.network, syscall.SIGSTOP, "validator-0-0")
@@ -146,19 +151,17 @@ func TestAmbiguousKeyIsNotRefusedWhileItsPaymentCanBePending(t *testing.T) {
 	require.Equal(t, "unavailable", response["code"])
 }
 
+// backdateProxyState makes the first start of a proxy in stateDirectory older than any pending signing.
+func backdateProxyState(t *testing.T, stateDirectory string) {
+	path, upgradedAt := filepath.Join(stateDirectory, "proxy.upgraded"), time.Now().Add(-client.DefaultValidity)
+	require.NoError(t, errors.Join(os.WriteFile(path, nil, 0o600), os.Chtimes(path, upgradedAt, upgradedAt)))
+}
+
 func TestAmbiguousKeyIsNotRefusedUntilEarlierSigningsHaveExpired(t *testing.T) {
 	f, stateDirectory := newKeyFixture(t), t.TempDir()
-	f.runCommand("wallet", "balance", "--state", stateDirectory)
-	heightPaths, err := filepath.Glob(filepath.Join(stateDirectory, "*height*"))
-	require.NoError(t, err)
-	require.NotEmpty(t, heightPaths)
-	for _, path := range heightPaths { // Earlier releases stored none.
-		require.NoError(t, os.RemoveAll(path))
-	}
 	for _, expectedCode := range []string{"unavailable", "unavailable", "invalid_request"} {
 		if expectedCode == "invalid_request" {
-			upgradedAt := time.Now().Add(-client.DefaultValidity)
-			require.NoError(t, os.Chtimes(filepath.Join(stateDirectory, "proxy.upgraded"), upgradedAt, upgradedAt))
+			backdateProxyState(t, stateDirectory)
 		}
 		proxy := f.startProxy("--state", stateDirectory)
 		require.Equal(t, expectedCode, proxy.sendRequest(t, "/v1/payments", `"invoice"`, f.body)["code"])

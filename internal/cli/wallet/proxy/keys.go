@@ -123,8 +123,9 @@ func (k RequestKey) CheckPayment(ctx context.Context, account *client.Account, u
 	}
 	balance, err := account.AwaitBalance(ctx)
 	if expiry := upgradedAt.Add(client.DefaultValidity); err == nil && !balance.Header.Time.Time().After(expiry) {
-		err = fmt.Errorf("the key %s, and a signing from before the proxy's upgrade can execute until %s",
-			k.ambiguity, expiry.UTC().Format(time.RFC3339))
+		cause, _, _ := strings.Cut(k.ambiguity, ";") // Following the advice could pay twice.
+		err = fmt.Errorf("the key %s, so it is invalid unless an earlier proxy has signed it, which can execute until %s",
+			cause, expiry.UTC().Format(time.RFC3339))
 	}
 	if err != nil {
 		return fmt.Errorf("a payment under the key %q may be pending, so repeat the request unchanged: %w", k.Name, err)
