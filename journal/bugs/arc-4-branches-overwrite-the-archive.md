@@ -17,9 +17,14 @@ report receipts as missing.
 **Second fix.** Version 3 left an abandoned branch's objects in the archive until it deleted their heights, and for good where the heights differed. Reads of those heights then failed, or missed receipts.
 A node now reads the headers of each such object that overlaps another, and a gateway also of those whose heights it stores. It ignores one if every copy has another branch's, and uploads its own.
 
-**Third fix.** A new gateway that had listed the archive before that upload kept the old name until it restarted. It now lists those heights again each hour, which delays its uploads by that listing
-(`TestRunningGatewayFindsTheSuccessorsOfAbandonedVersion3Objects`; not run on real processes).
+**Third fix.** A new gateway that had listed the archive before that upload reported the receipts of those heights as absent, because two copies agreed. An hourly listing only shortened that.
+Now no read uses a version 3 object of receipts before it has compared the time of each block with its header, and proved one receipt of the last block that has any. An object that fails is damaged:
+the lookup gets `HISTORY_INCOMPLETE`, and the scrub lists the successors or recomputes the receipts. Summaries are built through the same check, [under new names](arc-9-stale-summary.md).
+The test also showed that a read which had failed before the removal of an abandoned name left `archive_failing` on for good. This fix was not run on real processes with an abandoned branch.
 
-**Left.** Until then it can report their receipts as absent (`TestKnownIssueNewGatewayReadsAbandonedObject`). Checking every old name at each start would cost three requests for each minute of history.
+**Rejected.** Checking every old name at each start would cost three requests for each minute of history. Verifying whole objects would download the history before the first miss.
 
-**Tests.** `TestBranchesShareAnArchiveWithoutReplacingObjects`, `TestOverlappingVersion3ObjectsOfAnotherBranchAreIgnored` and `TestAbandonedVersion3ObjectsOfStoredHeightsAreSupersededAtOnce`.
+**Cost.** The first read of a version 3 object by a process also reads its headers and one proof. A branch with the same time in every block and the same last receipts would pass; only a Byzantine quorum can make one.
+
+**Tests.** `TestNewGatewayNeverDeniesAReceiptBecauseOfAnAbandonedVersion3Object`, `TestFailedScrubOfAVersion3NameListsItsSuccessors`,
+`TestBranchesShareAnArchiveWithoutReplacingObjects`, `TestOverlappingVersion3ObjectsOfAnotherBranchAreIgnored` and `TestAbandonedVersion3ObjectsOfStoredHeightsAreSupersededAtOnce`.

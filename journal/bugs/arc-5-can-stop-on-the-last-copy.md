@@ -14,3 +14,6 @@ those segments on demand, including the one that ends above its tip. Every relea
 **Cost.** A new node downloads up to 32 segments from each copy, and backfills from its peers while fewer than two stores accept its probe.
 
 **Test.** `TestDeletedBlocksAreCoveredOnlyOnceTheyHaveExpiredHere` and `TestRetiredNodeVerifiesTheBlocksThatItsSuccessorsHaveDeleted`.
+
+The case with the race configures a new validator's archive itself, after `init --template`. The template now [copies `[archive]`](arc-18-template-and-permissions.md), so the script would define that table twice.
+Its adapted copy drops the copied table first, and is otherwise unchanged.

@@ -8,7 +8,9 @@
 
 **Fix.** The catalog holds only [this branch's objects](arc-4-branches-overwrite-the-archive.md), and a summary's name covers their branches.
 
-**Cost.** None. A wrong summary that version 3 wrote for a group whose objects it has also replaced stays in use until `summaries/` is deleted.
+**Second fix.** A wrong summary that version 3 had written stayed in use. No name of that version is read any more (`TestCommittedSampleIsVerifiedAndServed`).
+
+**Cost.** After the upgrade, gateways write the summaries again. Until then a lookup reads each segment of a group without one.
 
 **Test.** `TestBranchesShareAnArchiveWithoutReplacingObjects`, in which the second branch looks up its payments beside the first one's summaries.
 

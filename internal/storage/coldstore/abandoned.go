@@ -2,21 +2,21 @@ package coldstore
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/protocol"
 )
 
 // The names of format version 3 have no branch. That version replaced an abandoned branch's object before it deleted the same heights,
-// and otherwise left it beside those of its own branch. So only a segment that overlaps another, or that is still stored, needs a check.
+// and otherwise left it beside those of its own branch. So the Archiver checks a segment that overlaps another or is still stored, and a
+// Reader checks any other at its first read.
 
 // maxBranchChecks bounds the segments of one step, which delays an upload.
 const maxBranchChecks = 8
-
-// version3ListingInterval is the time between a gateway's listings of the heights that have only names of format version 3.
-const version3ListingInterval = time.Hour
 
 // branchCheck is the progress of the series of blocks through the doubtful segments.
 type branchCheck struct {
@@ -53,6 +53,14 @@ func (c *catalog) removeAbandoned(heights segment) {
 	}
 }
 
+// isAbandoned reports whether only another branch has a segment with heights.
+func (c *catalog) isAbandoned(heights segment) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	_, isListed := slices.BinarySearchFunc(c.segments, heights, compareSegments)
+	return !isListed && slices.Contains(c.abandoned, heights)
+}
+
 // checkBranches removes the doubtful segments whose headers are of another branch in every copy that lists them. A gateway that stores
 // their heights then uploads its own.
 func (s *series) checkBranches(now time.Time) (hasProgressed bool) {
@@ -61,7 +69,6 @@ func (s *series) checkBranches(now time.Time) (hasProgressed bool) {
 		return false
 	} else if s.config.Receipts != nil {
 		storedHeight = source.FindStoredHeight(s.releasedHeight.Load())
-		s.relistVersion3Heights(now)
 	}
 	doubtful := slices.DeleteFunc(s.catalog.listDoubtful(storedHeight), func(listed listedSegment) bool {
 		return check.checkedSegments[listed.segment] || !source.HasHeaderHash(listed.End-1)
@@ -81,22 +88,6 @@ func (s *series) checkBranches(now time.Time) (hasProgressed bool) {
 		check.retryAt = now.Add(scrubRetryInterval)
 	}
 	return len(doubtful) > 0
-}
-
-// relistVersion3Heights finds the objects with which another gateway has superseded abandoned ones since this one's start.
-func (s *series) relistVersion3Heights(now time.Time) {
-	check := &s.branchCheck
-	if now.Before(check.listAt) {
-		return
-	}
-	if !check.listAt.IsZero() { // The start has listed every height.
-		for _, names := range [...]*catalog{s.archive.blocks, s.archive.receipts} {
-			if segments := names.listDoubtful(0); len(segments) > 0 {
-				_ = s.archive.refreshCatalog(names, segments[0].Begin) // Other listings report a failing copy.
-			}
-		}
-	}
-	check.listAt = now.Add(version3ListingInterval)
 }
 
 // findConflictingCopies returns nil as soon as a copy has the headers of this branch.
@@ -126,4 +117,59 @@ func (s *series) applyRemovals() {
 		s.coverage.resetHeights()
 		s.failedScrubs = nil
 	}
+}
+
+// markBranchChecked records that the object of heights in a copy has passed checkBranch. No node replaces such an object.
+func (c *catalog) markBranchChecked(heights segment, copyIndex int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if index, isListed := slices.BinarySearchFunc(c.segments, heights, compareSegments); isListed {
+		c.listings[index].checkedCopies |= 1 << copyIndex
+	}
+}
+
+// checkBranch fails for an object of format version 3 that another branch has written, whose index would deny this branch's receipts.
+// It compares the time of each block with its header, and proves one receipt of the last block that has any.
+func (o receiptObject) checkBranch() error {
+	found, copyIndex := o.archive.receipts.findListing(o.heights), o.source.copyIndex
+	if found.version3Copies == 0 || (found.branchCopies|found.checkedCopies)&(1<<copyIndex) != 0 {
+		return nil
+	}
+	directory, err := o.readDirectory()
+	if err != nil {
+		return err
+	}
+	var last *protocol.Header
+	end := min(o.heights.End, o.tipHeight+1)
+	for height := o.heights.Begin; height < end; height++ {
+		header, err := o.ReadHeader(height)
+		if err != nil {
+			return err
+		}
+		if offset := height - o.heights.Begin; offset >= uint64(len(directory.blockTimes)) || directory.blockTimes[offset] != header.Time {
+			return fmt.Errorf("%w: the time of block %d does not match its header", errInvalid, height)
+		} else if header.Receipts.Size > 0 {
+			last = header
+		}
+	}
+	if last != nil {
+		err = o.verifyFirstEntry(last)
+	}
+	if err == nil && end == o.heights.End {
+		o.archive.receipts.markBranchChecked(o.heights, copyIndex)
+	}
+	return err
+}
+
+// verifyFirstEntry proves the first receipt of a block that has one.
+func (o receiptObject) verifyFirstEntry(header *protocol.Header) error {
+	tree, err := o.readTree(header)
+	if err != nil {
+		return err
+	}
+	entry, err := o.readTreeEntry(header.Height, tree, 0)
+	if err != nil {
+		return err
+	}
+	return o.verifyEntry(entry)
 }

@@ -305,7 +305,18 @@ func TestCommittedSampleIsVerifiedAndServed(t *testing.T) {
 	}
 	f.requireRelease()
 	f.requireArchivedHistory()
-	require.Nil(t, f.archive.unreadableGroup.Load())
+	require.NotNil(t, f.archive.unreadableGroup.Swap(nil), "a summary of format version 3 can be of another branch")
+
+	segments, _ := f.archive.receipts.listSegments(tipHeight)
+	paths, err := filepath.Glob(sampleDirectory + "/summaries/*")
+	require.NoError(t, err)
+	for index, path := range paths {
+		expected, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, first.Directory.Put(t.Context(), f.archive.getSummaryName(segments[3*index:][:3]), expected))
+	}
+	f.requireArchivedHistory()
+	require.Nil(t, f.archive.unreadableGroup.Load(), "the content of a summary is unchanged")
 }
 
 func TestArchiveIsDrainedOnlyOnceEveryCompleteSegmentIsReleased(t *testing.T) {

@@ -47,6 +47,7 @@ type listing struct {
 	branch branchID // Zero without branchCopies.
 	// Of a copy that lists both names, only the one with the branch is used. The other is never written.
 	branchCopies, version3Copies copySet
+	checkedCopies                copySet // Their receipts of format version 3 have proved to be of this branch.
 }
 
 func (l listing) getCopies() copySet { return l.branchCopies | l.version3Copies }

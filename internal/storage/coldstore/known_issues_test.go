@@ -18,11 +18,3 @@ func TestKnownIssueOpenSegmentFillsTheBudget(t *testing.T) {
 	require.NoError(t, f.runArchiver())
 	assert.Greater(knownissue.ExpectFailure(t), f.archive.GetReleasedHeight(), uint64(1), "no further block will end the segment")
 }
-
-func TestKnownIssueNewGatewayReadsAbandonedObject(t *testing.T) {
-	f, first, second := newDirectoryFixture(t)
-	f.addAbandonedVersion3Objects(time.Second, first, second)
-	gateway := f.startGatewayWithoutHistory()
-	entry, err := gateway.findByID(f.Reference.Results[1].Receipts[0].TransactionID)
-	assert.True(knownissue.ExpectFailure(t), entry != nil || err != nil, "the lookup reports a certified receipt as absent")
-}

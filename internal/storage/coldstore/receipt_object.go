@@ -30,9 +30,15 @@ type receiptObject struct {
 	getTransfer func(ordinal uint64) (transfer, error)
 }
 
-// readReceipts calls read with each copy until it succeeds. Its entries link to unverified transfers, so either object can be the
+// readReceipts calls readChecked with each copy until it succeeds. Its entries link to unverified transfers, so either object can be the
 // cause of a failure. A second call with verified transfers decides that.
-func (r *Reader) readReceipts(heights segment, read func(receiptObject) error) error {
+func (r *Reader) readReceipts(heights segment, readChecked func(receiptObject) error) error {
+	read := func(source receiptObject) error {
+		if err := source.checkBranch(); err != nil {
+			return err
+		}
+		return readChecked(source)
+	}
 	return r.archive.readFromCopies(r.ctx, r.listCopies(), r.archive.receipts, heights, func(source *object) error {
 		err := read(receiptObject{r, source, heights, r.archive.entryPacks, func(ordinal uint64) (transfer, error) {
 			linked, err := r.archive.readTransfer(r.ctx, heights, ordinal)
@@ -313,19 +319,18 @@ func (o receiptObject) proveEntries(entries []Entry) (uint64, protocol.NodeReade
 	if err != nil {
 		return 0, nil, err
 	}
-	var tree blockTree
-	if err := o.source.decodeFrame(firstTreeFrame+int(height-o.heights.Begin), &tree); err != nil {
+	tree, err := o.readTree(header)
+	if err != nil {
 		return 0, nil, err
 	}
 	size := header.Receipts.Size
-	if uint64(len(tree.packNumbers)) != size || uint64(len(tree.groupRoots)) != size/groupReceipts ||
-		slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Index >= size }) {
-		return 0, nil, fmt.Errorf("%w: the receipt tree at height %d does not have %d leaves", errInvalid, height, size)
+	if slices.ContainsFunc(entries, func(entry Entry) bool { return entry.Index >= size }) {
+		return 0, nil, fmt.Errorf("%w: it has an entry beyond the %d receipts at height %d", errInvalid, size, height)
 	}
 	leavesByGroup := map[uint64][]protocol.Hash{}
 	for _, entry := range append(slices.Clone(entries), Entry{Index: size}) { // The last group has no stored root.
 		if group := entry.Index / groupReceipts; leavesByGroup[group] == nil {
-			if leavesByGroup[group], err = o.readGroupLeaves(height, &tree, group); err != nil {
+			if leavesByGroup[group], err = o.readGroupLeaves(height, tree, group); err != nil {
 				return 0, nil, err
 			}
 		}
@@ -346,20 +351,34 @@ func (o receiptObject) proveEntries(entries []Entry) (uint64, protocol.NodeReade
 	return size, readNode, nil
 }
 
+func (o receiptObject) readTree(header *protocol.Header) (*blockTree, error) {
+	tree, size := new(blockTree), header.Receipts.Size
+	if err := o.source.decodeFrame(firstTreeFrame+int(header.Height-o.heights.Begin), tree); err != nil {
+		return nil, err
+	}
+	if uint64(len(tree.packNumbers)) != size || uint64(len(tree.groupRoots)) != size/groupReceipts {
+		return nil, fmt.Errorf("%w: the receipt tree at height %d does not have %d leaves", errInvalid, header.Height, size)
+	}
+	return tree, nil
+}
+
+// readTreeEntry returns the entry of the leaf at index of the block at height.
+func (o receiptObject) readTreeEntry(height uint64, tree *blockTree, index uint64) (*Entry, error) {
+	pack, err := o.readPack(tree.packNumbers[index])
+	if err != nil {
+		return nil, err
+	}
+	for slot := range pack {
+		if o.heights.Begin+pack[slot].blockOffset == height && pack[slot].index == index {
+			return o.completeEntry(&pack[slot])
+		}
+	}
+	return nil, fmt.Errorf("%w: it lacks receipt %d of height %d", errInvalid, index, height)
+}
+
 func (o receiptObject) readGroupLeaves(height uint64, tree *blockTree, group uint64) (leaves []protocol.Hash, _ error) {
 	for index := group * groupReceipts; index < min((group+1)*groupReceipts, uint64(len(tree.packNumbers))); index++ {
-		pack, err := o.readPack(tree.packNumbers[index])
-		if err != nil {
-			return nil, err
-		}
-		slot := 0
-		for slot < len(pack) && (o.heights.Begin+pack[slot].blockOffset != height || pack[slot].index != index) {
-			slot++
-		}
-		if slot == len(pack) {
-			return nil, fmt.Errorf("%w: it lacks receipt %d of height %d", errInvalid, index, height)
-		}
-		entry, err := o.completeEntry(&pack[slot])
+		entry, err := o.readTreeEntry(height, tree, index)
 		if err != nil {
 			return nil, err
 		}

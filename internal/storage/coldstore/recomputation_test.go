@@ -94,12 +94,34 @@ func (f *fixture) startGatewayWithoutHistory() *fixture {
 	return gateway
 }
 
-func TestRunningGatewayFindsTheSuccessorsOfAbandonedVersion3Objects(t *testing.T) {
+func TestNewGatewayNeverDeniesAReceiptBecauseOfAnAbandonedVersion3Object(t *testing.T) {
+	for _, blockInterval := range []time.Duration{time.Second, 700 * time.Millisecond} { // The same times and bounds, or others.
+		t.Run(blockInterval.String(), func(t *testing.T) {
+			f, first, second := newDirectoryFixture(t)
+			f.addAbandonedVersion3Objects(blockInterval, first, second)
+			gateway := f.startGatewayWithoutHistory()
+			gateway.archiver.config.Receipts = f
+			segments, _ := gateway.archive.receipts.listSegments(tipHeight)
+			require.Error(t, gateway.archive.ensureSummary(segments[:3], false))
+			_, err := gateway.findByID(f.Reference.Results[1].Receipts[0].TransactionID)
+			require.ErrorIs(t, err, ErrUnavailable)
+
+			f.requireRelease() // It supersedes the objects, and deletes the receipts that gateway reads.
+			require.NoError(t, gateway.runArchiver())
+			gateway.requireArchivedHistory()
+			gateway.requireUnknownID()
+		})
+	}
+}
+
+func TestFailedScrubOfAVersion3NameListsItsSuccessors(t *testing.T) {
 	f, first, second := newDirectoryFixture(t)
-	f.addAbandonedVersion3Objects(time.Second, first, second)
+	f.addAbandonedVersion3Objects(700*time.Millisecond, first, second)
 	gateway := f.startGatewayWithoutHistory()
-	gateway.archiver.series[0].relistVersion3Heights(f.Now)
-	f.uploadWithoutRelease()
-	gateway.archiver.series[0].relistVersion3Heights(f.Now.Add(version3ListingInterval))
-	gateway.requireArchivedHistory()
+	gateway.archiver.config.Receipts = f
+	f.requireRelease()
+	receipts := gateway.archiver.series[1]
+	receipts.listedCopies = gateway.archive.getAllCopies()
+	require.Error(t, receipts.scrubSegment(f.Now, receipts.catalog.segments[0]))
+	require.NotZero(t, receipts.catalog.findListing(firstSegment).branchCopies)
 }

@@ -22,7 +22,9 @@ func (s *series) scrubNext(now time.Time) {
 	}
 	select {
 	case heights := <-s.catalog.suspects:
-		_ = s.scrubSegment(now, heights)
+		if !s.catalog.isAbandoned(heights) { // The read can have preceded its removal.
+			_ = s.scrubSegment(now, heights)
+		}
 	default:
 		if s.scrubAt = cmp.Or(s.scrubAt, now.Add(scrubInterval)); now.Before(s.scrubAt) {
 			return
@@ -39,6 +41,10 @@ func (s *series) scrubSegment(now time.Time, heights segment) error {
 	_, err := s.ensureCopies(heights)
 	if len(s.failedScrubs) == 0 {
 		s.retryScrubAt = now.Add(scrubRetryInterval)
+	}
+	if err != nil && s.catalog.findListing(heights).branchCopies == 0 { // Another gateway may have superseded it with other bounds.
+		s.listAgain(now, &s.branchCheck.listAt, heights.Begin, s.archive.getAllCopies(), minRelistInterval)
+		s.branchCheck.retryAt = time.Time{}
 	}
 	s.recordScrub(heights, err)
 	return err

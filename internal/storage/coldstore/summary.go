@@ -50,13 +50,16 @@ func (s summaryPack) codePack(p *packer) {
 }
 
 // getSummaryName depends on every segment of group, because nodes with different listings form different groups, and on the
-// branch of each whose name has one.
+// branch of each whose name has one. It is never a name of format version 3, which could summarize another branch's objects.
 func (a *Archive) getSummaryName(group []segment) string {
 	var bounds []byte
-	for _, heights := range group {
+	for index, heights := range group {
 		bounds = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(bounds, heights.Begin), heights.End)
 		if found := a.receipts.findListing(heights); found.branchCopies != 0 {
 			bounds = binary.BigEndian.AppendUint64(bounds, uint64(found.branch))
+		} else if index == len(group)-1 {
+			last, _ := a.receipts.readBranch(heights) // Without the header hash, buildSummaryFrames fails.
+			bounds = binary.BigEndian.AppendUint64(bounds, uint64(last.branch))
 		}
 	}
 	return fmt.Sprintf("%ssummaries/%016x-%.16x", a.prefix, group[0].Begin, sha256.Sum256(bounds))
@@ -64,12 +67,17 @@ func (a *Archive) getSummaryName(group []segment) string {
 
 // buildSummaryFrames also reports whether the digests of every segment were known, against which it has checked their buckets.
 func (a *Archive) buildSummaryFrames(group []segment) (_ [][]byte, isVerified bool, _ error) {
+	last := group[len(group)-1]
+	if _, err := a.receipts.readBranch(last); err != nil {
+		return nil, false, err
+	}
+	reader := a.NewReader(a.ctx, a.receipts.trusted.Load(), last.End-1)
 	bucketsBySegment, isVerified := make([][][]byte, len(group)), true
 	for index, heights := range group {
 		expected, isKnown := a.digests.segments.Get(heights)
 		isVerified = isVerified && isKnown
-		if err := a.readSegment(a.ctx, a.receipts, heights, func(source *object) (err error) {
-			bucketsBySegment[index], err = source.readFrames(firstBucketFrame, firstTreeFrame)
+		if err := reader.readReceipts(heights, func(checked receiptObject) (err error) {
+			bucketsBySegment[index], err = checked.source.readFrames(firstBucketFrame, firstTreeFrame)
 			if err == nil && isKnown && *expected != *computeBucketDigests(bucketsBySegment[index]) {
 				err = fmt.Errorf("%w: its indexes have changed since their verification", errInvalid)
 			}
