@@ -125,6 +125,29 @@ func TestDiskBudgetHoldsThroughAnOutageOfTheArchiveWhichThenServesANewGateway(t 
 	require.EqualValues(t, paidCount+2, report.Shards[0].TransactionCount)
 }
 
+func TestGatewayKeepsPayingWithoutRoomForAWholeSegment(t *testing.T) {
+	const budgetMiB, paymentCount = 4, 10000
+	copies := []config.ArchiveCopy{{Directory: t.TempDir()}, {Directory: t.TempDir()}}
+	c, payer := startGatewayWithPayer(t, func(c *cluster) {
+		for _, member := range c.Nodes {
+			member.Config.Archive.Copies, member.Config.Testing.ArchiveSegmentMillis = copies, 3_600_000
+		}
+		c.gateways[0].Config.DiskBudgetMiB = budgetMiB
+	})
+	oldest, stopPaying := c.settlePayment(payer), c.payUntilStopped(payer)
+	require.Eventually(t, func() bool {
+		found, err := payer.LookUpKey(c.ctx, fmt.Sprint(paymentCount))
+		return err == nil && found.Receipt != nil
+	}, testTimeout, 200*time.Millisecond)
+	paidCount := stopPaying()
+	statement, err := payer.ReadStatement(c.ctx, client.Period{}, func(*protocol.Receipt) error { return nil })
+	require.NoError(t, err)
+	require.EqualValues(t, paidCount+1, statement.EntryCount)
+	found, err := payer.LookUpID(c.ctx, oldest.ID)
+	require.NoError(t, err)
+	require.Equal(t, oldest.Receipt, found.Receipt)
+}
+
 func TestGatewayWithRoomRefusesTransfersWhileValidatorsAreAtTheirBudget(t *testing.T) {
 	copies := []config.ArchiveCopy{{Directory: t.TempDir()}, {Directory: t.TempDir()}}
 	c := newCluster(t, func(c *cluster) {

@@ -10,8 +10,20 @@
 
 **Cost.** Several such nodes can build the same object.
 
-**Left.** With the fix, both gateways of that run stalled at height 261 with 60 MiB: the open segment alone had filled their budget, and ends only with further blocks. That is probably the lead. The minimum of 128 MiB did not
-stall in 14 kills, but a large state can leave as little room. The operator must then raise the budget. Ending the segment early was not attempted for lack of time to test it: all nodes must then agree on the new bounds
-for blocks and for receipts, or every later lookup has to download the blocks of its segment. `TestKnownIssueOpenSegmentFillsTheBudget` shows it.
-
 **Test.** `TestNodeAtItsBudgetUploadsWithoutADelay`.
+
+## The open segment filled the budget
+
+**How it showed.** With that fix, both gateways of the run stalled at height 261 with 60 MiB. The open segment alone had filled their budget, and ended only with further blocks.
+
+**Fix.** A gateway at its reserve that has released everything else ends the segment below its tip. It uploads the receipts, and before it releases them, the blocks with the same bounds, to which they link.
+
+- Every node lists the archive before an upload, and so adopts that end.
+- If a longer segment was there first, the gateway's next one ends with it, so both series agree again. Searches skip a segment that lies within another, and a key's search no longer takes a containing segment for an earlier one.
+- A segment below 1/32 of the budget is not ended. Half of the reserve is 1/12, so a gateway that is exhausted with such a segment would be at its reserve without it too.
+
+**Rejected.** Taking blocks until the segment ends exceeds the budget by up to 60 MiB. Shorter segments for everybody cost names and requests, and a large state can leave less room than any fixed size.
+
+**Cost.** Such a gateway refuses transfers while it uploads. If it lags behind another, the archive holds those heights twice.
+
+**Tests.** `TestGatewayKeepsPayingWithoutRoomForAWholeSegment`, `TestGatewayAtItsBudgetEndsItsOpenSegment`, `TestOtherNodesAdoptAnEarlyEnd` and `TestEarlyEndsWithinArchivedSegmentsHideNoReceipt`.

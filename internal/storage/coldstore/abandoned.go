@@ -48,6 +48,7 @@ func (c *catalog) removeAbandoned(heights segment) {
 		c.segments = slices.Concat(c.segments[:index], c.segments[index+1:])
 		c.listings = slices.Delete(c.listings, index, index+1)
 		c.covered.End = c.covered.Begin
+		c.updateOutermost()
 		c.updateCovered(c.covered.Begin)
 		c.hasRemoval.Store(true)
 	}

@@ -50,6 +50,8 @@ type Archiver struct {
 	archive *Archive
 	config  ArchiverConfig
 	series  []*series
+	// blockWriter serves ensureLinkedBlocks. It is nil on a validator.
+	blockWriter *series
 
 	independence  independenceState
 	recomputation recomputation
@@ -64,15 +66,21 @@ func (a *Archive) NewArchiver(config ArchiverConfig) *Archiver {
 	archiver := &Archiver{archive: a, config: config}
 	archiver.addSeries(a.blocks, archiver.buildBlocks, archiver.verifyBlocks)
 	if config.Receipts != nil {
+		archiver.blockWriter = archiver.newBlockWriter()
 		archiver.addSeries(a.receipts, archiver.buildReceipts, archiver.verifyReceipts)
 	}
 	return archiver
 }
 
+func (a *Archiver) newSeries(names *catalog, build func(segment) ([][]byte, error), verify func(segment, *object) error) *series {
+	created := &series{Archiver: a, catalog: names, buildFrames: build, verifyObject: verify}
+	created.branchCheck.checkedSegments = map[segment]bool{}
+	created.digests, _ = lru.New[segment, protocol.Hash](cachedDigestCount) // Fails only for a size below 1.
+	return created
+}
+
 func (a *Archiver) addSeries(names *catalog, build func(segment) ([][]byte, error), verify func(segment, *object) error) {
-	added := &series{Archiver: a, catalog: names, buildFrames: build, verifyObject: verify}
-	added.branchCheck.checkedSegments = map[segment]bool{}
-	added.digests, _ = lru.New[segment, protocol.Hash](cachedDigestCount) // Fails only for a size below 1.
+	added := a.newSeries(names, build, verify)
 	added.releasedHeight.Store(a.config.Chain.GetFirstHeight())
 	added.findExpectedHeight() // Before any release.
 	added.setPending(true)

@@ -92,7 +92,7 @@ func (a *Archive) readTransfer(ctx context.Context, heights segment, ordinal uin
 	id := packID{heights, int(min(ordinal/packTransfers, maxFrames))}
 	transfers, isCached := a.transferPacks.Get(id)
 	if !isCached {
-		if listed, err := a.findBlockSegment(heights.Begin); listed != heights {
+		if _, err := a.findBlockSegment(heights.Begin); a.blocks.findListing(heights).getCopies() == 0 {
 			return transfer{}, errors.Join(fmt.Errorf("%w of the blocks %d to %d", ErrUnavailable, heights.Begin, heights.End-1), err)
 		}
 		if err := a.readSegment(ctx, a.blocks, heights, func(source *object) error {

@@ -65,9 +65,11 @@ type catalog struct {
 	resolvedHashCount uint64
 
 	mutex sync.RWMutex
-	// segments ascends. They overlap only if a writer began in the middle of the chain. Readers share it, so no element is overwritten.
+	// segments ascends. They overlap only if a writer began in the middle of the chain, or ended a segment early.
 	segments []segment
 	listings []listing // Of each of segments.
+	// outermost holds those that a search reads. It can alias segments, and readers share it, so no element of either is overwritten.
+	outermost []segment
 	// covered ends at the first hole. It begins at 1 unless setStartHeight has been called.
 	covered    store.Range
 	abandoned  []segment   // Their names of format version 3 belong to another branch.
@@ -152,6 +154,7 @@ func (c *catalog) mergeClaims(claims []claim) {
 		}
 	}
 	appendLater(len(laterSegments))
+	c.updateOutermost()
 	c.updateCovered(c.covered.Begin)
 }
 
@@ -218,12 +221,12 @@ func (c *catalog) findSegment(height uint64) (found listedSegment, isFound bool)
 	return found, isFound
 }
 
-// listSegments returns the segments that begin below endHeight, which the caller must not modify, and c.covered.
+// listSegments returns the outermost segments that begin below endHeight, which the caller must not modify, and c.covered.
 func (c *catalog) listSegments(endHeight uint64) (_ []segment, covered store.Range) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	count := sort.Search(len(c.segments), func(index int) bool { return c.segments[index].Begin >= endHeight })
-	return c.segments[:count:count], c.covered
+	count := sort.Search(len(c.outermost), func(index int) bool { return c.outermost[index].Begin >= endHeight })
+	return c.outermost[:count:count], c.covered
 }
 
 func (c *catalog) getTip() *protocol.Header {

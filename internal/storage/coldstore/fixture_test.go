@@ -120,7 +120,7 @@ func (f *fixture) writeSummaries() {
 func (f *fixture) requireArchivedHistory() {
 	t, reader := f.t, f.archive.NewReader(f.t.Context(), f.Chain, tipHeight)
 	statements := map[protocol.Address][][]byte{}
-	for _, result := range f.Reference.Results[1:archivedEnd] {
+	for _, result := range f.Reference.Results[1:max(archivedEnd, reader.covered.End)] {
 		block, err := f.ReadAnyBlock(result.Block.Header.Height)
 		require.NoError(t, err)
 		require.Equal(t, codec.Encode(result.Block), codec.Encode(block))

@@ -198,7 +198,9 @@ func (r *Reader) findEntry(account protocol.Address, answers []query, bounds ...
 		}
 		r.boundHeight = found.Height
 		for earlier := range index {
-			r.absences[earlier] = provedAbsence
+			if r.segments[earlier].End <= r.segments[index].End { // Otherwise it contains that segment, and has later heights.
+				r.absences[earlier] = provedAbsence
+			}
 		}
 		return 0, nil
 	})

@@ -164,7 +164,7 @@ func (s *series) isDelayOver(delay time.Duration) bool {
 func (s *series) uploadNext(now time.Time) (hasProgressed bool, err error) {
 	height := s.skipArchived()
 	isDue, err := s.findSegmentEnd(height)
-	if !isDue {
+	if !isDue && !s.shouldEndEarly() {
 		return false, nil
 	}
 	listErr := s.archive.refreshCatalog(s.catalog, height)
@@ -179,7 +179,7 @@ func (s *series) uploadNext(now time.Time) (hasProgressed bool, err error) {
 	if listed, isFound := s.findSegment(height); isFound {
 		_, err = s.ensureCopies(listed.segment)
 	} else if err == nil {
-		_, err = s.ensureCopies(s.open.segment)
+		_, err = s.ensureCopies(s.selectBounds(!isDue))
 	}
 	if hasProgressed = s.skipArchived() > height; hasProgressed || !errors.Is(err, chain.ErrUnavailable) {
 		return hasProgressed, cmp.Or(err, listErr)
@@ -213,7 +213,9 @@ func (s *series) releaseNext(now time.Time) (hasProgressed bool, err error) {
 		return false, nil
 	}
 	if source.FindStoredHeight(height) < listed.End {
-		err = s.verifyIndependentCopies(now, listed.segment)
+		if err = s.verifyIndependentCopies(now, listed.segment); err == nil {
+			err = s.ensureLinkedBlocks(listed.segment)
+		}
 	} else {
 		err = s.verifySkipped(now, listed)
 	}

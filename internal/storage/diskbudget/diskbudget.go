@@ -23,10 +23,11 @@ const (
 	reserveDivisor  = 6
 	maxReserveBytes = 8 << 30
 
-	// Measurements are minPause apart, and take at most 1/pauseFactor of the time.
-	minPause    = 250 * time.Millisecond
-	maxPause    = 10 * time.Second
-	pauseFactor = 20
+	// Measurements are minPause apart. They take at most 1/pauseFactor of the time, unless maxBytesPerSecond could pass a threshold unseen.
+	minPause          = 250 * time.Millisecond
+	maxPause          = 10 * time.Second
+	pauseFactor       = 20
+	maxBytesPerSecond = 128 << 20
 	// writeDelay is the time within which a recorded write reaches its file.
 	writeDelay = time.Second
 	// The growth is measured over minGrowthPeriod to twice maxGrowthPeriod.
@@ -122,8 +123,16 @@ func (m *Monitor) Run(ctx context.Context) {
 		}
 		startedAt := time.Now()
 		_ = m.measureUsage(startedAt) // The previous measurement stays. Writes report a failing disk.
-		pause = min(max(minPause, pauseFactor*time.Since(startedAt)), maxPause)
+		pause = m.GetUsage().computePause(time.Since(startedAt))
 	}
+}
+
+// computePause returns the time until the next measurement, after one that took duration. On a busy machine that is mostly a wait for
+// a core or the disk, during which the directory grows as fast as ever.
+func (u Usage) computePause(duration time.Duration) time.Duration {
+	roomBytes := max(u.BudgetBytes-min(u.BudgetBytes, u.UsedBytes+u.getReserveBytes()), u.getReserveBytes()/2)
+	fillSeconds := min(float64(roomBytes)/maxBytesPerSecond, maxPause.Seconds())
+	return max(minPause, min(pauseFactor*duration, time.Duration(fillSeconds*float64(time.Second))))
 }
 
 func (m *Monitor) measureUsage(now time.Time) error {

@@ -80,3 +80,11 @@ func TestUnreadableInodeIsSkipped(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 3, byteCount)
 }
+
+func TestSlowMeasurementDoesNotPostponeTheNextPastTheReserve(t *testing.T) {
+	require.Equal(t, minPause, Usage{UsedBytes: 420 << 20, BudgetBytes: 512 << 20}.computePause(time.Millisecond))
+	require.Less(t, Usage{UsedBytes: 420 << 20, BudgetBytes: 512 << 20}.computePause(time.Second), 2*minPause)
+	require.Equal(t, time.Second, Usage{UsedBytes: 512 << 20, BudgetBytes: 768 << 20}.computePause(time.Second))
+	require.Equal(t, maxPause, Usage{UsedBytes: 2 << 40, BudgetBytes: 1 << 40}.computePause(time.Second))
+	require.Equal(t, 2*time.Second, Usage{BudgetBytes: 1 << 62}.computePause(100*time.Millisecond))
+}

@@ -1,0 +1,80 @@
+package coldstore
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runAtBudget runs an archiver whose budget is reached, with segments of 11 blocks, until neither series makes progress.
+func (f *fixture) runAtBudget() {
+	f.archiver.config.SegmentSpan, f.archiver.config.IsBudgetReached = 10*time.Second, func() bool { return true }
+	for range 3 {
+		require.NoError(f.t, f.runArchiver())
+	}
+}
+
+// requireLinkedBlocks fails if a lookup would have to download the blocks of its segment.
+func (f *fixture) requireLinkedBlocks() {
+	for _, heights := range f.archive.receipts.segments {
+		require.Equal(f.t, RequiredCopies, f.archive.blocks.findListing(heights).getCopies().countCopies(), "%v", heights)
+	}
+}
+
+func TestGatewayAtItsBudgetEndsItsOpenSegment(t *testing.T) {
+	f, _, _ := newDirectoryFixture(t)
+	f.archiver.config.WindowBytes = 1 << 20
+	f.runAtBudget()
+	require.EqualValues(t, 23, f.archive.GetReleasedHeight(), "a segment below the size of the window is not the cause")
+	f.archiver.config.WindowBytes = 1 << 10
+	f.runAtBudget()
+	require.EqualValues(t, tipHeight, f.archive.GetReleasedHeight())
+	f.requireLinkedBlocks()
+	f.requireArchivedHistory()
+}
+
+func TestOtherNodesAdoptAnEarlyEnd(t *testing.T) {
+	f, _, _ := newDirectoryFixture(t)
+	f.startNode(f.Reference, 6, f.archive.config).runAtBudget()
+	f.runAtBudget()
+	expected := []segment{{Begin: 1, End: 6}, {Begin: 6, End: 17}, {Begin: 17, End: 28}, {Begin: 28, End: tipHeight}}
+	require.Equal(t, expected, f.archive.blocks.segments)
+	require.Equal(t, expected, f.archive.receipts.segments)
+	f.requireArchivedHistory()
+}
+
+func TestEarlyEndsWithinArchivedSegmentsHideNoReceipt(t *testing.T) {
+	for name, hasOtherGateway := range map[string]bool{"validator": false, "gateway": true} {
+		t.Run(name, func(t *testing.T) {
+			f, _, _ := newDirectoryFixture(t)
+			ahead := f.startNode(f.Reference, tipHeight, f.archive.config)
+			if ahead.archiver.config.SegmentSpan = 10 * time.Second; !hasOtherGateway {
+				ahead.archiver.series = ahead.archiver.series[:1]
+			}
+			require.NoError(t, ahead.runArchiver())
+			lagging := f.startNode(f.Reference, 4, f.archive.config)
+			for _, height := range []uint64{4, 7, 9, 16, tipHeight} {
+				lagging.AdvanceTo(height)
+				lagging.runAtBudget()
+				require.Equal(t, height, lagging.archive.GetReleasedHeight())
+			}
+			f.runAtBudget()
+			f.requireLinkedBlocks()
+			f.requireArchivedHistory()
+			f.requireUnknownID()
+			if segments, _ := f.archive.receipts.listSegments(23); hasOtherGateway {
+				require.Equal(t, []segment{{Begin: 1, End: 12}, {Begin: 12, End: 23}}, segments)
+			}
+			for _, result := range f.Reference.Results[1:tipHeight] {
+				debit := &result.Receipts[0]
+				for point := range debit.GetKeyNumber() {
+					entry, err := f.archive.NewReader(t.Context(), f.Chain, tipHeight).FindByKey(debit.Account, debit.PaymentKey, point)
+					require.NoError(t, err)
+					require.NotNil(t, entry)
+					f.archive.searches.hitHeights.Purge()
+				}
+			}
+		})
+	}
+}
