@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,6 +29,37 @@ func TestSlowWitnessRefutesAForkOfAnUnbondedCommittee(t *testing.T) {
 	for _, roundTrip := range []time.Duration{2 * time.Second, 4900 * time.Millisecond} {
 		runWithHistory(t, roundTrip.String(), func(t *testing.T, f *forkFixture) {
 			requireEvidence(t, f.fixture, f.verifyForkWithSlowWitness(t, roundTrip))
+		})
+	}
+}
+
+// refusingWitness refuses its first hashRefusals requests for a closing hash, and its first chainRefusals for a chain.
+type refusingWitness struct {
+	lightclient.Provider
+	hashRefusals, chainRefusals atomic.Int64
+}
+
+func (w *refusingWitness) FetchClosingHash(ctx context.Context, shard protocol.ShardID, epoch uint64) (protocol.Hash, error) {
+	if w.hashRefusals.Add(-1) >= 0 {
+		return protocol.Hash{}, overloadError{}
+	}
+	return w.Provider.FetchClosingHash(ctx, shard, epoch)
+}
+
+func (w *refusingWitness) FetchChain(ctx context.Context, mode protocol.ChainMode, first, last uint64) (*protocol.Chain, error) {
+	if w.chainRefusals.Add(-1) >= 0 {
+		return nil, overloadError{}
+	}
+	return w.Provider.FetchChain(ctx, mode, first, last)
+}
+
+func TestOverloadedWitnessRefutesAFork(t *testing.T) {
+	for name, refusals := range map[string][2]int64{"hash": {2, 0}, "chain": {0, 2}} {
+		runWithHistory(t, name, func(t *testing.T, f *forkFixture) {
+			faulty, honest := evasiveGateway{f.newLongFork(t, trueEpochCount), trueEpochCount}, &refusingWitness{Provider: f.shards[0]}
+			honest.hashRefusals.Store(refusals[0])
+			honest.chainRefusals.Store(refusals[1])
+			requireEvidence(t, f.fixture, f.verifyTip(t, newGateways(0, faulty, honest, faulty, faulty)))
 		})
 	}
 }

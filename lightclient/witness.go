@@ -53,7 +53,8 @@ type witnessQuery struct {
 	isClosingDisputed atomic.Bool
 	hasSilentWitness  atomic.Bool           // A witness that was asked has not responded in time.
 	transientErr      atomic.Pointer[error] // The newest error of a witness that requests a retry.
-	asked             sync.Map              // The keys are of type *Gateway.
+	asked             sync.Map              // From each *Gateway to the time.Time of its first request.
+	retryTimes        sync.Map              // From each *Gateway whose newest response requests a retry to the time.Time of that retry.
 	examined          sync.Map              // The keys are of type examination.
 	examinations      sync.WaitGroup
 }
@@ -148,7 +149,14 @@ func (q *witnessQuery) gatherListedWitnesses(ctx context.Context, gateways []*Ga
 		// A client that slept may be one of many that gateways admit slowly.
 		plan.FirstHedgeDelay = 2 * q.shard.config.HedgeDelay
 	}
-	err := plan.Gather(ctx)
+	return q.finishQuery(ctx, plan.Gather(ctx))
+}
+
+// finishQuery hears the witnesses that have not confirmed, and returns the outcome of a query whose gathering has ended with err.
+func (q *witnessQuery) finishQuery(ctx context.Context, err error) error {
+	if err == nil && !q.isOnTime {
+		q.retryRefusingWitnesses(ctx)
+	}
 	q.examinations.Wait()
 	if transientErr := q.transientErr.Load(); err != nil && transientErr != nil && failover.FindRetryAfter(err) == 0 {
 		err = errors.Join(err, *transientErr) // A timeout has no errors of the witnesses that were being retried.
@@ -157,6 +165,27 @@ func (q *witnessQuery) gatherListedWitnesses(ctx context.Context, gateways []*Ga
 		err = fmt.Errorf("%w: the end of epoch %d of shard %d: %w", ErrUnconfirmed, q.epoch, q.shard.id, err)
 	}
 	return cmp.Or(q.shard.checkHalted(), err)
+}
+
+// retryRefusingWitnesses gives a witness that has requested a retry as much time as a silent one gets, although others have confirmed.
+// Otherwise load on the honest witness would let faster Byzantine ones overrule it.
+func (q *witnessQuery) retryRefusingWitnesses(ctx context.Context) {
+	var retries sync.WaitGroup
+	for key, askedAt := range q.asked.Range {
+		witness, deadline := key.(*Gateway), askedAt.(time.Time).Add(q.getReachTimeout())
+		retries.Go(func() {
+			ctx, cancel := context.WithDeadline(ctx, deadline)
+			defer cancel()
+			for retryAt, isRefusing := q.retryTimes.Load(witness); isRefusing; retryAt, isRefusing = q.retryTimes.Load(witness) {
+				if retryAt.(time.Time).After(deadline) || !failover.Sleep(ctx, time.Until(retryAt.(time.Time))) {
+					q.hasSilentWitness.Store(true)
+					return
+				}
+				_, _ = q.askWitness(ctx, witness) // It examines a witness that disagrees.
+			}
+		})
+	}
+	retries.Wait()
 }
 
 func (q *witnessQuery) isUnasked(witness *Gateway) bool {
@@ -226,7 +255,7 @@ func (q *witnessQuery) isClaimed(hash *protocol.Hash) bool {
 // askWitness returns the witness's closing hash, or nil if it confirms that the epoch is open. Unless the query is
 // on time, the request lasts getReachTimeout even if ctx ends, so that fast Byzantine gateways cannot cut an honest witness off.
 func (q *witnessQuery) askWitness(ctx context.Context, witness *Gateway) (*protocol.Hash, error) {
-	q.asked.Store(witness, nil)
+	q.asked.LoadOrStore(witness, time.Now())
 	requestCtx := ctx
 	if !q.isOnTime {
 		var cancel context.CancelFunc
@@ -240,7 +269,10 @@ func (q *witnessQuery) askWitness(ctx context.Context, witness *Gateway) (*proto
 	if err != nil && requestCtx.Err() != nil {
 		q.hasSilentWitness.Store(true)
 	}
-	if failover.FindRetryAfter(err) > 0 {
+	if delay := failover.FindRetryAfter(err); delay == 0 {
+		q.retryTimes.Delete(witness)
+	} else {
+		q.retryTimes.Store(witness, time.Now().Add(failover.AddJitter(delay)))
 		q.transientErr.Store(new(fmt.Errorf("%w (%s)", err, witness)))
 	}
 	// Without a hash, a witness can know of a newer document only if the trusted committee may have retired.

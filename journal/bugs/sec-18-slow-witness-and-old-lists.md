@@ -19,3 +19,18 @@ resolution needs two lists, and that a gateway which missed the handover takes o
 **Lists: open.** A dishonest gateway can still give such a list to a wallet that has not seen the handover: `TestKnownIssueRetiredUnionSignsGatewayList`. An expiry would stop every wallet when the
 union misses a renewal, and leaked keys can sign any date. A client could compare a list's union with the shard's registry, but the gateways of a false list would withhold that proof or,
 with leaked validator keys, forge it.
+
+**A veto by the registry was designed and rejected.** An honest gateway could prove the registry's union under a header, and the wallet refuse a list that does not descend from it. But then leaked validator keys could
+prove a false union, veto the true list, and so keep a wallet on the witnesses of their own fork. That replaces one kind of leaked key with a commoner one. A veto without a proof lets dishonest gateways do the same with no key.
+
+**No answer on a timeout was rejected again.** With three dishonest gateways and a slow honest one, a wallet receives the same messages, up to any deadline, as with three honest gateways and a frozen one. It must answer in the second case.
+
+## An overloaded witness
+
+**Found by** an independent test of the clients at df4fcc2. A wallet accepted a fork at once if the honest witness refused one request with 503, for the hash or for its chain.
+
+**Cause.** Only a silent request was given time after others had confirmed, and a proof was requested once.
+
+**Fix.** Both requests are repeated after their retry delay, within the time that a silent witness gets (`TestOverloadedWitnessRefutesAFork`).
+
+**Cost.** A waking wallet that has asked an overloaded gateway waits up to 1.5 s, or 5 s after 64 epochs, and sends it a request each retry delay.
