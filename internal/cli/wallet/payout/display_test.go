@@ -278,12 +278,12 @@ func TestMisreadAndDisplayedReferencesAreDuplicates(t *testing.T) {
 		path := testWorkbook{sheets: []string{sheet}, numberFormat: numberFormat}.writeFile(t)
 		misread, err := payout.ReadRefusedFile(path, minorUnits, nil)
 		require.NoError(t, err)
-		files := []*payout.File{misread, buildFile("export.csv", "100 "+displayed)}
-		for index, file := range files {
-			ledger := newMockLedger()
-			requireRun(t, vfs.NewMem(), file, ledger, payout.Options{}, 1, "")
-			requireRun(t, vfs.NewMem(), files[1-index], ledger, payout.Options{}, 0, resemblance)
-		}
+		export, ledger := buildFile("export.csv", "100 "+displayed), newMockLedger()
+		commitAsVersion3(t, misread, ledger)(0, client.StatusSettled)
+		requireRun(t, vfs.NewMem(), export, ledger, payout.Options{}, 0, resemblance)
+		ledger, misread.Path = newMockLedger(), payout.BuildFollowUpName("may.xlsx")
+		requireRun(t, vfs.NewMem(), export, ledger, payout.Options{}, 1, "")
+		requireRun(t, vfs.NewMem(), misread, ledger, payout.Options{}, 0, resemblance)
 	}
 }
 
@@ -305,6 +305,8 @@ func TestDateInAnotherLanguageIsDuplicate(t *testing.T) {
 		{"Gehalt augusztus 2027", "Gehalt August 2027", true}, {"Gehalt szeptember 2027", "Gehalt September 2027", true},
 		{"Gehalt október 2027", "Gehalt Oktober 2027", true}, {"Gehalt december 2027", "Gehalt Dezember 2027", true},
 		{"Rent April 5", "Rent May 4", false},
+		{"Loan 3001 instalment 2/12", "Loan 3001 instalment 12/12", false}, {"Shift 4 Jan am", "Shift 4 Jan pm", false},
+		{"Cleaning Jan week 2 Mon", "Cleaning Jan week 2 Fri", false}, {"Lesson Jan week 1 day 2", "Lesson Jan week 2 day 1", false},
 		{"Mzda říjen 2027", "Mzda listopad 2027", false},
 	} {
 		ledger := newMockLedger()

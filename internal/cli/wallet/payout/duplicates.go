@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nalora/nalora/internal/cli/wallet/spreadsheet"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -42,13 +41,8 @@ type duplicateFinder struct {
 	// hasWithdrawnRow has the names of this host's batches that have withdrawn a row which resembles an unpaid row.
 	hasWithdrawnRow map[string]bool
 	// matches has every match key of those rows, with nil until an earlier payment has that key.
-	matches map[Payment]*earlierPayment
-	// references has those of the rows by their recipient and amount, until corrections has their misreadings.
-	references  map[Payment][]string
-	corrections map[Payment]string // The reference of the row that each payment can be a misreading of.
-	// datedRows has the references of those rows by recipient, amount and spreadsheet.NormalizeDate.
-	datedRows   map[Payment]string
-	misreadings spreadsheet.MisreadingDetector
+	matches  map[Payment]*earlierPayment
+	variants referenceVariants
 	// isOwnKey has the keys of the batch's rows up to their next attempts, which another host may have just used. It is built on first use.
 	isOwnKey map[protocol.PaymentKey]bool
 	// isOwnNonce has the nonces under which version 1 sent the batch's rows. Their debits have no key.
@@ -59,8 +53,10 @@ func newDuplicateFinder(journal *Journal, unpaidIndexes []int, start protocol.Ti
 	finder := &duplicateFinder{
 		journal: journal, indexes: unpaidIndexes, start: start, rowsText: rowsText,
 		isResumed: journal.commitment != nil, batches: newBatchHistory(), isDisjoint: map[string]bool{},
-		matches: map[Payment]*earlierPayment{}, references: map[Payment][]string{}, corrections: map[Payment]string{},
-		datedRows: map[Payment]string{}, hasWithdrawnRow: map[string]bool{},
+		matches: map[Payment]*earlierPayment{}, hasWithdrawnRow: map[string]bool{},
+		variants: referenceVariants{
+			references: map[Payment][]string{}, dates: map[Payment]map[string]string{}, misreadings: map[Payment]map[string]string{},
+		},
 	}
 	for _, index := range unpaidIndexes {
 		for _, key := range listMatchKeys(journal.states[index].Payment) {
@@ -68,7 +64,7 @@ func newDuplicateFinder(journal *Journal, unpaidIndexes []int, start protocol.Ti
 		}
 		if row := journal.states[index]; strings.ContainsAny(row.Reference, "0123456789") {
 			key := Payment{Recipient: row.Recipient, Amount: row.Amount}
-			finder.references[key] = append(finder.references[key], row.Reference)
+			finder.variants.references[key] = append(finder.variants.references[key], row.Reference)
 		}
 	}
 	return finder
@@ -150,8 +146,9 @@ func (f *duplicateFinder) addEntry(debit *protocol.Receipt) {
 	if debit.Kind != protocol.ReceiptDebit || debit.Operation != protocol.KindTransfer {
 		return
 	}
-	payment := f.correctReference(getPayment(debit))
-	if !f.resemblesUnpaidRow(payment) {
+	payment := getPayment(debit)
+	isMatch := f.resemblesUnpaidRow(payment)
+	if !isMatch && f.variants.references[Payment{Recipient: payment.Recipient, Amount: payment.Amount}] == nil {
 		return
 	}
 	if f.isOwnKey == nil {
@@ -167,38 +164,13 @@ func (f *duplicateFinder) addEntry(debit *protocol.Receipt) {
 			}
 		}
 	}
-	if !f.isOwnKey[debit.PaymentKey] && !f.isOwnNonce[debit.Nonce] {
-		f.addEarlierPayment(payment, earlierPayment{Payment: getPayment(debit), time: debit.Time})
+	switch earlier := (earlierPayment{Payment: payment, time: debit.Time}); {
+	case f.isOwnKey[debit.PaymentKey] || f.isOwnNonce[debit.Nonce]:
+	case isMatch:
+		f.addEarlierPayment(payment, earlier)
+	default: // Its batch is known only after all entries are read.
+		f.variants.debits = append(f.variants.debits, sequencedPayment{earlier, debit.Sequence})
 	}
-}
-
-// correctReference gives payment the reference of an unpaid row, if an earlier version can have misread one as the other.
-func (f *duplicateFinder) correctReference(payment Payment) Payment {
-	if f.resemblesUnpaidRow(payment) {
-		return payment
-	}
-	key := Payment{Recipient: payment.Recipient, Amount: payment.Amount}
-	references, hasRows := f.references[key]
-	if !hasRows {
-		return payment
-	}
-	for _, displayed := range references {
-		for _, misread := range f.misreadings.ListMisreadings(displayed) {
-			f.corrections[Payment{key.Recipient, key.Amount, misread}] = displayed
-		}
-		if form := spreadsheet.NormalizeDate(displayed); form != "" {
-			f.datedRows[Payment{key.Recipient, key.Amount, form}] = displayed
-		}
-	}
-	f.references[key] = nil
-	for _, misread := range f.misreadings.ListMisreadings(payment.Reference) { // A follow-up file of that version has the misread text.
-		if row := (Payment{key.Recipient, key.Amount, misread}); f.resemblesUnpaidRow(row) {
-			return row
-		}
-	}
-	dated := Payment{key.Recipient, key.Amount, spreadsheet.NormalizeDate(payment.Reference)}
-	payment.Reference = cmp.Or(f.corrections[payment], f.datedRows[dated], payment.Reference)
-	return payment
 }
 
 // findEarlierPayment returns nil unless the row at index is a duplicate. The rows of one batch are never duplicates of each other.
@@ -213,6 +185,7 @@ func (f *duplicateFinder) findEarlierPayment(index int) *earlierPayment {
 
 // describeDuplicates returns nil if there are none.
 func (f *duplicateFinder) describeDuplicates(currency protocol.Currency) error {
+	f.matchVariants()
 	var examples strings.Builder
 	var otherBatchName string
 	duplicateCount := 0

@@ -47,7 +47,7 @@ func (r *runner) checkEarlierPayments(ctx context.Context, openIndexes []int, en
 		return isLegacyBatch || (legacy != nil && entryCount-oldest.Sequence < legacyEntryCount) ||
 			(r.finder != nil && oldest.Time >= r.finder.start)
 	})
-	if legacy != nil {
+	if r.watchdog.pause(); legacy != nil {
 		err = legacy.describeConflict()
 	}
 	if err == nil && r.finder != nil {

@@ -73,22 +73,33 @@ func (d *MisreadingDetector) formatValue(code string, cell sheetCell) string {
 
 // NormalizeDate returns "" unless text has the name of a month. Otherwise the result depends neither on the language of the date nor
 // on the order of its parts, because format version 3 read some dates in another language than the displayed one.
-// A word that names several months in different languages counts as other text.
+// A date is an unbroken sequence of numbers and date words with a month. A word that names several months counts as other text.
 func NormalizeDate(text string) string {
-	var months []monthSet
-	var numbers, otherWords []string
-	for _, word := range textPartPattern.FindAllString(strings.ToLower(text), -1) {
-		if wordMonths, isDateWord := getDateWords()[word]; isDateWord && bits.OnesCount16(uint16(wordMonths)) <= 1 {
-			months = append(months, wordMonths)
-		} else if isDigits(word) {
-			numbers = append(numbers, strings.TrimLeft(word, "0"))
-		} else {
-			otherWords = append(otherWords, word)
+	var normalized, sequence, dateParts []string
+	hasDate, hasMonth := false, false
+	endSequence := func() {
+		if hasMonth {
+			sequence, hasDate = slices.Sorted(slices.Values(dateParts)), true
 		}
+		normalized = append(normalized, sequence...)
+		sequence, dateParts, hasMonth = nil, nil, false
 	}
-	if months = slices.DeleteFunc(months, func(set monthSet) bool { return set == 0 }); len(months) == 0 {
+	for _, word := range textPartPattern.FindAllString(strings.ToLower(text), -1) {
+		months, isDateWord := getDateWords()[word]
+		switch monthCount := bits.OnesCount16(uint16(months)); {
+		case isDigits(word):
+			dateParts = append(dateParts, strings.TrimLeft(word, "0"))
+		case !isDateWord || monthCount > 1 || (hasMonth && (word == "am" || word == "pm")):
+			endSequence()
+			normalized = append(normalized, word)
+			continue
+		case monthCount == 1:
+			dateParts, hasMonth = append(dateParts, fmt.Sprint("month", months)), true
+		}
+		sequence = append(sequence, word)
+	}
+	if endSequence(); !hasDate {
 		return ""
 	}
-	slices.Sort(numbers)
-	return fmt.Sprint(months, numbers, otherWords)
+	return strings.Join(normalized, " ")
 }

@@ -1,0 +1,8 @@
+# The search for other forms of a reference refused valid rows, and ran into the timeout
+
+- **Found by** an independent test of payouts at df4fcc2.
+- **Symptom:** `instalment 12/12` was a duplicate of `instalment 2/12`, and `Jan week 2 day 1` of `Jan week 1 day 2`. A file of 150,000 equal amounts to one recipient ended with "no result for 30s".
+- **Cause:** the misreadings of version 3 were applied to every debit, while the timeout ran. Any text with a month lost its weekdays and the order of its numbers.
+- **Fix:** a debit inside a finished batch of version 4 is not misread. The comparison runs after the entries are read, with the timeout paused. Only an unbroken sequence of numbers and date words is a date.
+- **Remains:** against a debit outside such a batch, the comparison still takes about 0.3 ms for each row with its recipient and amount.
+- **Tests:** `TestDateInAnotherLanguageIsDuplicate`, `TestMisreadAndDisplayedReferencesAreDuplicates`.
