@@ -16,3 +16,16 @@ func TestPlainHTTPReachesOnlyPrivateAddresses(t *testing.T) {
 	_, err := dialTCP(t.Context(), Gateway{URL: "http://192.0.2.1"}, "192.0.2.1:80") // It fails before a packet is sent.
 	require.ErrorContains(t, err, "read tokens need https")
 }
+
+func TestPlainHTTPURLMustHaveAPrivateHost(t *testing.T) {
+	for _, url := range []string{
+		"https://a.example", "http://localhost:1", "http://[::1]:1", "http://10.1.2.3", "http://gateway", "http://a.internal",
+	} {
+		require.NoError(t, checkPlainURL(url))
+	}
+	for _, url := range []string{
+		"http://a.example", "HTTP://192.0.2.1", "http://3221225985", "http://0xc0000201", "http://localhost.example",
+	} {
+		require.ErrorContains(t, checkPlainURL(url), "read tokens need https", url)
+	}
+}

@@ -56,6 +56,9 @@ func (n *connection) newService() api.GatewayServiceClient {
 
 // sendRequest follows no redirect, so an untrusted gateway cannot send the client, or its read token, to another host.
 func (n *connection) sendRequest(ctx context.Context, request httpRequest) (*httpResponse, error) {
+	if err := checkPlainURL(n.gateway.URL); err != nil {
+		return nil, err
+	}
 	controller := js.Global().Get("AbortController").New()
 	options := map[string]any{"method": request.method, "signal": controller.Get("signal"), "redirect": "error", "credentials": "omit"}
 	if request.method == methodPost {
