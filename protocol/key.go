@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/rand"
 	"encoding/hex"
+	"fmt"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
@@ -37,6 +38,15 @@ func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, 
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (k *PublicKey) UnmarshalText(text []byte) error { return decodeHex(k[:], text) }
+
+// CheckOrder fails if k is a point of small order, for which anyone can sign. Execution accepts such keys, so only input is checked.
+func (k *PublicKey) CheckOrder() error {
+	// With such a key, the identity point and the scalar 0 are a signature of every message.
+	if k.Verify(nil, &Signature{1}) {
+		return fmt.Errorf("the key %s has small order, so anyone can sign for it", k)
+	}
+	return nil
+}
 
 // Verify reports whether signed is the signature of message by k.
 func (k *PublicKey) Verify(message []byte, signed *Signature) bool {

@@ -26,14 +26,23 @@ func requireFlags(command *cobra.Command, names ...string) {
 
 // addTextFlag adds a flag without a default value that parses into target.
 func addTextFlag(command *cobra.Command, name string, target encoding.TextUnmarshaler, usage string) {
-	command.Flags().Func(name, usage, func(text string) error { return target.UnmarshalText([]byte(text)) })
+	command.Flags().Func(name, usage, func(text string) error { return parseText(target, text) })
+}
+
+// parseText also refuses a public key for which anyone can sign.
+func parseText(target encoding.TextUnmarshaler, text string) error {
+	err := target.UnmarshalText([]byte(text))
+	if key, isKey := target.(*protocol.PublicKey); isKey && err == nil {
+		return key.CheckOrder()
+	}
+	return err
 }
 
 // addKeyListFlag adds a repeatable flag that appends a public key to target.
 func addKeyListFlag(command *cobra.Command, name string, target *[]protocol.PublicKey, usage string) {
 	command.Flags().Func(name, usage, func(text string) error {
 		*target = append(*target, protocol.PublicKey{})
-		return (*target)[len(*target)-1].UnmarshalText([]byte(text))
+		return parseText(&(*target)[len(*target)-1], text)
 	})
 }
 

@@ -106,10 +106,7 @@ func newProposeGatewaysCommand() *cobra.Command {
 	flags := command.Flags()
 	previousPath := flags.String("previous", "", "the `file` of the newest published list")
 	flags.Bool("first", false, "the network has no published list")
-	flags.Func("union-key", "a public `key` of the union that approves later lists (repeatable)", func(text string) error {
-		nextUnion.Keys = append(nextUnion.Keys, protocol.PublicKey{})
-		return nextUnion.Keys[len(nextUnion.Keys)-1].UnmarshalText([]byte(text))
-	})
+	addKeyListFlag(command, "union-key", &nextUnion.Keys, "a public `key` of the union that approves later lists (repeatable)")
 	flags.Uint64Var(&nextUnion.Threshold, "union-threshold", 0, "the number of approvals that later lists need")
 	command.MarkFlagsOneRequired("previous", "first")
 	command.MarkFlagsMutuallyExclusive("previous", "first")

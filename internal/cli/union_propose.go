@@ -27,7 +27,10 @@ func newUnionProposeCommand() *cobra.Command {
 	var validity time.Duration
 	addDurationFlag(command, &validity, "valid-for", defaultResolutionValidity, "time after which it can no longer be submitted")
 	identityPaths := flags.StringArray("admit", nil, "admit the validator of this identity `file` (repeatable)")
-	addKeyListFlag(command, "remove", &resolution.Removals, "remove the validator with this node `key` (repeatable)")
+	flags.Func("remove", "remove the validator with this node `key` (repeatable)", func(text string) error {
+		resolution.Removals = append(resolution.Removals, protocol.PublicKey{}) // A key of small order must stay removable.
+		return resolution.Removals[len(resolution.Removals)-1].UnmarshalText([]byte(text))
+	})
 	fee := flags.Uint64("fee", 0, "the new fee per transaction in minor units, with --epoch-duration")
 	epochDuration := flags.Duration("epoch-duration", 0, "the new epoch duration, with --fee")
 	addKeyListFlag(command, "union-key", &union.Keys, "a public `key` of the new union (repeatable)")

@@ -53,7 +53,7 @@ func newWalletDelegateCommand(flags *walletFlags) *cobra.Command {
 	parseGrant := addGrantFlags(command, 30*24*time.Hour, protocol.MaxDelegationLifetime)
 	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) error {
 		var delegate protocol.PublicKey
-		if err := delegate.UnmarshalText([]byte(run.arguments[0])); err != nil {
+		if err := parseText(&delegate, run.arguments[0]); err != nil {
 			return fmt.Errorf("PUBLIC_KEY: %w", err)
 		}
 		scope, expiresAt, err := parseGrant()

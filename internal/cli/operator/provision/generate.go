@@ -117,6 +117,11 @@ func (g *generator) buildGenesis(allocations []protocol.Allocations) (*protocol.
 			Stake:        validator.Stake,
 		})
 	}
+	for _, key := range inventory.Union.Keys {
+		if err := key.CheckOrder(); err != nil {
+			return nil, fmt.Errorf("union.keys: %w", err)
+		}
+	}
 	result := &protocol.Genesis{
 		Name: inventory.Name, Time: protocol.NewTimestamp(inventory.Time),
 		Parameters: protocol.Parameters{Fee: inventory.Fee, EpochDurationMicros: epochDuration.Microseconds()},
