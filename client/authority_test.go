@@ -144,6 +144,20 @@ func TestTariffFromBeforeTheClosingBlockIsNotTheFeeInForce(t *testing.T) {
 	})
 }
 
+func TestPaymentOutlastsGatewaysThatAreAnEpochBehind(t *testing.T) {
+	runOnNetwork(t, feeOptions, func(t *testing.T, n *mockNetwork) {
+		old, err := n.shards[0].gateways[0].GetTariff(t.Context(), nil)
+		require.NoError(t, err)
+		time.Sleep(feeEpochDuration + time.Second)
+		host := n.openHost()
+		_, err = host.GetBalance(t.Context())
+		require.NoError(t, err)
+		n.shards[0].setFaults(&gatewayFault{laggingTariff: old.GetTariffProof()})
+		time.AfterFunc(5*time.Second, func() { n.shards[0].setFaults(nil) })
+		requirePayment(t, host, n.newPayment("", 0), client.StatusSettled)
+	})
+}
+
 func TestExpiredPaymentIsNotSignedAfterItsCallHasEnded(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{Fee: 5}, func(t *testing.T, n *mockNetwork) {
 		host := n.openRestartedHost()

@@ -16,6 +16,11 @@ func (c *Client) explainResult(content *protocol.TransactionContent, status Stat
 	if err == nil || (status != StatusUnknown && status != StatusDebited) || int(shard) >= len(c.shards) {
 		return c.explainError(err)
 	}
+	return c.ExplainTimeout(shard, err)
+}
+
+// ExplainTimeout adds to err, which ended a wait for callbacks, why each gateway of shard has last failed to deliver results.
+func (c *Client) ExplainTimeout(shard protocol.ShardID, err error) error {
 	for _, opened := range c.getConnections(shard) {
 		if failure := opened.streamErr.Load(); failure != nil {
 			err = fmt.Errorf("%w\n%s (%s)", err, (*failure).Error(), opened.gateway.URL)

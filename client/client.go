@@ -79,6 +79,7 @@ func New(network *Network, options Options) (*Client, error) {
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.discovery.client = c
+	c.operations.files, _ = options.Checkpoints.(*FileStore)
 	gateways, err := c.discovery.loadGateways()
 	if err != nil {
 		return nil, err

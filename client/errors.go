@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/lightclient"
 )
 
 var (
@@ -35,11 +36,13 @@ func checkProxyStatus(statusCode int, contentType string) error {
 	return nil
 }
 
-// IsOutage reports whether a read failed with err because a gateway was unreachable or silent, so that a repeat may succeed.
+// IsOutage reports whether a read failed with err because a gateway was unreachable, silent or behind the client, so that a repeat
+// may succeed.
 func IsOutage(err error) bool {
 	_, isUnreachable := errors.AsType[unreachableError](err)
 	_, isSignerFailure := errors.AsType[signerError](err)
-	return isUnreachable || !isSignerFailure && errors.Is(err, context.DeadlineExceeded)
+	isBehind := errors.Is(err, lightclient.ErrBehind) || errors.Is(err, lightclient.ErrRetired)
+	return isUnreachable || isBehind || !isSignerFailure && errors.Is(err, context.DeadlineExceeded)
 }
 
 // maxMessageBytes bounds the text of an untrusted gateway in an error.

@@ -11,14 +11,15 @@ import (
 // minLoggedOperations is the number of newest signings that an operationLog always holds.
 const minLoggedOperations = 1 << 15
 
-// ErrUnknownPayload means that an operation of the same kind and amount, which this client has not submitted, has used the key
-// or nonce. Its receipt does not hold its payload, so compare Result.Receipt.TransactionID with the IDs of your own signings.
+// ErrUnknownPayload means that an operation of the same kind and amount, which no client of this FileStore has submitted, has used
+// the key or nonce. Its receipt does not hold its payload, so compare Result.Receipt.TransactionID with the IDs of your own signings.
 var ErrUnknownPayload = errors.New("an operation whose payload is unknown has used the key or nonce")
 
 // operationLog maps the IDs of the operations that a client has submitted to hashes of their content.
 type operationLog struct {
 	mutex             sync.Mutex
 	current, previous map[protocol.Hash]protocol.Hash
+	files             *FileStore // If not nil, it shares the log with other processes.
 }
 
 func hashOperation(transaction *protocol.Transaction) protocol.Hash {
@@ -33,6 +34,9 @@ func (l *operationLog) recordSigning(transaction *protocol.Transaction) {
 		l.current, l.previous = map[protocol.Hash]protocol.Hash{}, l.current
 	}
 	l.current[transaction.ID] = hashOperation(transaction)
+	if l.files != nil {
+		l.files.saveOperationHash(transaction.ID, l.current[transaction.ID])
+	}
 }
 
 // classifyReceipt decides what lightclient.ClassifyReceipt has left unknown, if the log holds the signing that receipt names.
@@ -42,6 +46,9 @@ func (l *operationLog) classifyReceipt(transaction *protocol.Transaction, receip
 	executed, isLogged := l.current[receipt.TransactionID]
 	if !isLogged {
 		executed, isLogged = l.previous[receipt.TransactionID]
+	}
+	if !isLogged && l.files != nil {
+		executed, isLogged = l.files.loadOperationHash(receipt.TransactionID)
 	}
 	switch {
 	case !isLogged:

@@ -137,6 +137,22 @@ func (s *FileStore) SaveGatewayList(network protocol.NetworkID, list *protocol.G
 	}
 }
 
+func (s *FileStore) buildOperationPath(id protocol.Hash) string {
+	return filepath.Join(s.directory, "operations", id.String())
+}
+
+// saveOperationHash reports no error, because a missing hash only leaves the result of a repeated operation unknown.
+func (s *FileStore) saveOperationHash(id, contentHash protocol.Hash) {
+	if path := s.buildOperationPath(id); os.MkdirAll(filepath.Dir(path), 0o700) == nil {
+		_ = writeRecord(path, &contentHash)
+	}
+}
+
+func (s *FileStore) loadOperationHash(id protocol.Hash) (contentHash protocol.Hash, isFound bool) {
+	isFound, _ = readRecord(s.buildOperationPath(id), &contentHash)
+	return contentHash, isFound
+}
+
 // readRecord decodes a file that writeRecord wrote. A missing file is not an error.
 func readRecord(path string, value codec.Value) (isFound bool, err error) {
 	data, err := os.ReadFile(path)

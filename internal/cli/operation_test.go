@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +16,9 @@ func TestStakingCommandPrintsItsKeyAndExecutesOnceUnderIt(t *testing.T) {
 	_, stderr, _ := user.tryCommand(bond...) // The wallet is not the owner, and the rejection uses the key.
 	announcement := regexp.MustCompile(`^Sending the bond as --key "(\w+)"`).FindStringSubmatch(stderr)
 	require.NotNil(t, announcement, stderr)
-	user.requireFailure("this command executed nothing", append(bond, "--key", announcement[1])...)
+	bond = append(bond, "--key", announcement[1])
+	user.requireFailure("final result is rejected", bond...)
+	user.requireFailure("this command executed nothing", append(bond, "--state", t.TempDir())...)
 	require.Len(t, user.runJSON("statement", "--format", "json")["entries"], 1)
 }
 
@@ -35,4 +38,13 @@ func TestRepeatedRedemptionNamesItsExecution(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, stderr, executed["id"].(string)+" has already redeemed")
 	require.Regexp(t, `"final": ?false`, stdout)
+}
+
+func TestFlagsRefuseKeysOfSmallOrder(t *testing.T) {
+	user := newTerminal(t)
+	for _, key := range []string{"01" + strings.Repeat("00", 31), "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05"} {
+		user.requireFailure("small order", "union", "propose", "union.json", "--union-key", key)
+		user.requireFailure("small order", "union", "propose-gateways", "list.json", "--union-key", key)
+		user.requireFailure("small order", "order", "propose", "order.json", "--recovery-key", key)
+	}
 }

@@ -193,7 +193,10 @@ func (o *payOptions) runFile(command *cobra.Command, wallet *openedWallet, file 
 		}
 		return payout.Run(command.Context(), journal, wallet.account, o.run)
 	}
-	return o.runPayout(command, journal, wallet.account)
+	if err = o.runPayout(command, journal, wallet.account); errors.Is(err, payout.ErrNoResult) {
+		return wallet.client.ExplainTimeout(wallet.account.GetAddress().Shard, err)
+	}
+	return err
 }
 
 // checkOutputPath protects the input file at path, and unrelated files.

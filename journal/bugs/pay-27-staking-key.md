@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `TestStakingCommandPrintsItsKeyAndExecutesOnceUnderIt` in `internal/cli`.
+
+**The repeat reported `unknown`,** because a receipt lacks the payload and only the first process knew it. A state directory now keeps each operation's content hash in `operations/`, so a repeat with that directory gets the
+result. Another directory still gets `unknown`, with the outcome of the transaction that used the key.

@@ -2,9 +2,13 @@ package payout
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 )
+
+// ErrNoResult means that a run has ended at Options.ProgressTimeout.
+var ErrNoResult = errors.New("no result")
 
 // watchdog cancels a context once the network has made no progress for a timeout. It is safe for concurrent use.
 type watchdog struct {
@@ -15,7 +19,7 @@ type watchdog struct {
 
 func startWatchdog(ctx context.Context, timeout time.Duration) (context.Context, *watchdog) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no result for %s", timeout)) })
+	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("%w for %s", ErrNoResult, timeout)) })
 	return ctx, &watchdog{timer: timer, timeout: timeout, cancel: cancel}
 }
 
