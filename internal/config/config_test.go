@@ -82,6 +82,17 @@ func FuzzLoad(f *testing.F) {
 	})
 }
 
+func TestSignerDirectoryBehindADanglingLinkIsRefused(t *testing.T) {
+	root := t.TempDir()
+	for link, target := range map[string]string{"data": "volume", "signer": "data/signer", "cycle": "cycle"} {
+		require.NoError(t, os.Symlink(target, filepath.Join(root, link)))
+	}
+	for dataName, signerName := range map[string]string{"data": "volume/signer", "volume": "signer", "cycle": "cycle/signer"} {
+		_, _, err := loadText(t, minimalConfig+"data_directory = '"+root+"/"+dataName+"'\nsigner_directory = '"+root+"/"+signerName+"'\n")
+		require.ErrorContains(t, err, "must be outside data_directory")
+	}
+}
+
 func TestSignerDirectoryInsideALinkedDataDirectoryIsRefused(t *testing.T) {
 	volume, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
 	require.NoError(t, os.Symlink(volume, link))

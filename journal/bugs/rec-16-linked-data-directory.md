@@ -13,3 +13,9 @@
 **Cost.** None.
 
 **Tests.** `TestSignerDirectoryInsideALinkedDataDirectoryIsRefused` and `TestUnionCancelsASignedResolution`. The reproducer fails at 48128eb and passes now.
+
+## Dangling links
+
+**Found by** reading the fix. A link whose target did not exist yet was compared as text, so the check passed on the first start, before the volume's directory was created. An output file behind such a link replaced the link.
+
+**Fix.** `ResolveLinks` reads such a link itself, up to 40 in a path. `TestSignerDirectoryBehindADanglingLinkIsRefused` shows it.

@@ -24,5 +24,17 @@
 
 ## Why a stopped, unknown node stays open
 
-No reachable disk names a node that joined after every surviving snapshot, unless it became a member, in which case other shards show the later epoch. A run with such a node and a run without it give the validators
-the same inputs. The second must end in a ceremony, so the first does too. `TestKnownIssueCeremonyMissesUnknownNode` shows it.
+Take two runs that restore the same snapshots, with the shard cut off from the others since then.
+
+- In run 1, nothing was certified after the snapshots, or every later disk is destroyed.
+- In run 2, a gateway joined after the snapshots, stored later blocks, and is now stopped.
+
+No reachable disk names that gateway, so the validators and the union's files are the same in both. Waiting cannot help, since run 1 has nobody to wait for, and a rule that never continues there removes the ceremony.
+Only an operator knows the difference, and the guide's first step asks for it. `TestKnownIssueCeremonyMissesUnknownNode` is run 2.
+
+| Option | Verdict |
+| --- | --- |
+| Register each gateway on the chain | The rollback reverts that record too. |
+| Register it with the other shards | If they were reachable, they already show a later header of any block with traffic for them. If not, a new gateway could not serve until they are, so one shard would block another. A single shard has none. |
+| Ask the archive | Done. It stops the ceremony once the gateway has uploaded a later block. |
+| Use the union's gateway list | It has URLs and no node keys, need not name a private gateway, and the validators' copy would be rolled back too. |

@@ -11,10 +11,21 @@
 
 **Rejected.** Letting a signer vote below the order's view: it could help to finalize a block that the order, completed later by a stale member, skips.
 
-**Cost.** The consensus message has version 4. A signer that is caught in the window stays fenced until the next order or epoch.
+**Cost.** The consensus message has version 4.
 
 **Tests.** `TestShardResumesAfterHalfOfItsStakeHasStartedWithAnOrder` and `TestSignersOfAnUncertifiedOrderAskForAnotherAndSignIt`. The reproducer was adapted: it names the absent validator as lost, and waits for
 "has consented" instead of "has signed".
 
-**Left open.** `TestKnownIssueLoneSignerOfAnOrderStaysFenced` shows that cost. A finalization above the signer's probed view proves that the order can no longer be certified, so the signer could then lower the view of its log.
-That was not built, because it would be the only rule that lowers a vote log, and the recovery model does not cover it.
+## A lone signer stayed fenced
+
+**Found by** the simulator, as the cost of this fix. A signer whose peers resumed without the order did not vote until the next order or epoch.
+
+**Fix.** It withdraws once active members with more than 2/3 of the stake reply to its probe, from below the order's view, with a block certificate above the order's block. An active member there has not signed the order, and one
+with that certificate never will. The honest ones among them hold more than a third, so the order cannot be certified. The signer then treats its log as lost, which the probe and the fence already cover.
+Members stop presenting its vote for the order as proof of an old log.
+
+**Rejected.** Withdrawing at any finalization in a skipped view: a returning node can show an old one that the order abandons. The second model finds a stall without the quorum.
+
+**Cost.** The signer counts as a validator with an empty log for two blocks.
+
+**Test.** `TestLoneSignerOfAnOrderVotesAgainOnceTheShardHasBypassedIt`. The simulator's check of the fence now allows a vote below a restart vote only after the shard has notarized a skipped view.

@@ -9,6 +9,20 @@
 | 27 | A signer that crashed before the first block fetched the abandoned ones, because only its process remembered the signature. | The vote log decides. |
 | 27, 1067, 2683, 2779 | After [the check for copies](rec-12-undeclared-rollback.md), copied logs kept waiting for a witness that the order named as lost. | The signature of an order ends that wait. |
 
-**Left open.** A gateway cannot tell whether an order is certified until the first new block. One that fetches the abandoned blocks before it halts with `fork`, and needs an empty `data/`.
-
 **Tests.** `TestReversionSeeds`, and the mutation "abandoned epoch witnessed".
+
+## A gateway fetched the abandoned blocks
+
+**Found by** reading, and then shown in the simulator. A lost validator returned between the order's notarization and the first new block. A gateway fetched its blocks, served them, and then halted with `fork`.
+
+**Cause.** Only validators refused the views that an order skips. A gateway cannot tell whether the order is certified.
+
+**Fix.** The survey carries the order to every tier. A node outside the committee commits a block of a skipped view only once a third of the stake, or an upstream, holds a finalization of one.
+
+**Rejected.** Refusing those views outright: validators may need the blocks of a second-tier gateway through the first tier, and a shard can resume without its order.
+
+**Cost.** One round trip and one repeated download when a shard resumes without its order.
+
+**Left open.** The rule covers the order's epoch. A gateway that installs a snapshot of a later abandoned epoch in that interval still halts.
+
+**Tests.** `TestGatewayFetchesNoAbandonedBlockBeforeTheFirstNewOne` and `TestGatewayFollowsAShardThatResumesWithoutItsOrder`.

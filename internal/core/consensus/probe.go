@@ -67,6 +67,7 @@ func (e *Engine) respondToProbe(now time.Time, prober peer.ID, nonce uint64) {
 		}
 	}
 	reply := &ProbeReply{Nonce: nonce, IsLogComplete: e.isLogTrusted()}
+	reply.HasGatewayResponse = e.hasGatewayResponse && e.recovery.phase < PhaseActive
 	if isMember {
 		reply.ProberVote = epoch.members[index].newestVote
 	}
@@ -81,7 +82,8 @@ func (e *Engine) respondToProbe(now time.Time, prober peer.ID, nonce uint64) {
 func (e *Engine) addProbeReply(now time.Time, memberIndex int, message *Message) {
 	reply := message.ProbeReply
 	vote := reply.ProberVote
-	if vote != nil && e.epoch.isMember() && e.isForgottenVote(&vote.Vote) && e.verifyVote(e.epoch.selfIndex, vote) {
+	if vote != nil && e.epoch.isMember() && e.isForgottenVote(&vote.Vote) && !e.epoch.isBypassedVote(&vote.Vote) &&
+		e.verifyVote(e.epoch.selfIndex, vote) {
 		e.distrustLog(&vote.Vote)
 	}
 	probe := e.recovery.probe
@@ -89,6 +91,7 @@ func (e *Engine) addProbeReply(now time.Time, memberIndex int, message *Message)
 		return
 	}
 	e.epoch.members[memberIndex].hasReplied = true
+	e.hasGatewayResponse = e.hasGatewayResponse || reply.HasGatewayResponse
 	instanceID, earlierIDs := message.Sender.Instance.ID, e.recovery.earlierInstanceIDs
 	probe.replyViews[memberIndex], probe.instanceIDs[memberIndex] = message.Sender.View, instanceID
 	probe.isCounted[memberIndex] = reply.IsLogComplete || (earlierIDs != nil && earlierIDs[memberIndex] == instanceID)
@@ -105,6 +108,7 @@ func (e *Engine) addProbeReply(now time.Time, memberIndex int, message *Message)
 	default:
 		probe.responders[memberIndex] = responderIncomplete
 	}
+	e.recordBypass(memberIndex, message)
 }
 
 // ListSilentMembers returns the other members that have replied to no probe of this process in the current epoch. A member whose

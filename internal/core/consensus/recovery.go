@@ -25,6 +25,7 @@ type recoveryState struct {
 	lacksCompleteLogs bool
 	incompleteSince   time.Time
 	isWitnessed       bool // A quorum has replied to the current probe, and the wait for witnesses has ended.
+	awaitsGateway     bool // isWitnessed holds, but no gateway has responded. See pollGateways.
 	probe             *probeRound
 	nextProbeAt       time.Time
 	// earlierInstanceIDs holds, by member index, the instance that replied to the previous probe.
@@ -102,6 +103,7 @@ func (e *Engine) evaluateProbe(now time.Time) {
 	recovery.lacksCompleteLogs = now.Sub(recovery.incompleteSince) >= activeReplyTimeout // Outdated replies have been replaced by then.
 	if !isShardRunning {
 		recovery.isWitnessed = hasQuorum && e.pollWitnesses(now)
+		recovery.awaitsGateway = !e.pollGateways() && recovery.isWitnessed
 		e.confirmCopyByMembers(now)
 		if !hasQuorum || !hasCompleteThird {
 			probe.stoppedSince = time.Time{}
@@ -110,11 +112,12 @@ func (e *Engine) evaluateProbe(now time.Time) {
 		if probe.stoppedSince.IsZero() {
 			probe.stoppedSince = now
 		}
-		if !recovery.isWitnessed || (e.mayFindShardRunning(now) && !e.pollDeadline(now, probe.stoppedSince.Add(activeReplyTimeout))) {
+		if !recovery.isWitnessed || recovery.awaitsGateway ||
+			(e.mayFindShardRunning(now) && !e.pollDeadline(now, probe.stoppedSince.Add(activeReplyTimeout))) {
 			return
 		}
 	}
-	recovery.isShardStopped = !isShardRunning
+	recovery.isShardStopped, recovery.awaitsGateway = !isShardRunning, false
 	recovery.incompleteSince = time.Time{}
 	e.endProbeRound(now.Add(e.timing.getGracePeriod()))
 	if recovery.phase == PhaseProbing {
@@ -124,7 +127,7 @@ func (e *Engine) evaluateProbe(now time.Time) {
 
 func (e *Engine) setFence() {
 	recovery, epoch := &e.recovery, e.epoch
-	recovery.catchUpView = epoch.finalizedView
+	recovery.catchUpView, e.hasSetFence = epoch.finalizedView, true
 	recovery.raiseFence(max(epoch.view, e.log.signer.View)) // A restart vote skips views.
 	if parentView, isKnown := epoch.findParentView(); isKnown {
 		recovery.probedHash, _ = epoch.getBlockHash(parentView)

@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/peer"
@@ -53,6 +54,43 @@ type restartState struct {
 	isOverdue bool
 }
 
+// isRestartVoteOpen reports whether the log's newest vote is for a restart order whose notarization this validator lacks.
+func (e *Engine) isRestartVoteOpen() bool {
+	signer, epoch := &e.log.signer, e.epoch
+	return signer.Epoch == epoch.number && ceremony.AbandonsView(&protocol.Vote{View: signer.View, ParentView: epoch.view - 1}, epoch.view)
+}
+
+// isBypassedVote reports whether vote is for a restart order that skips the highest notarized block.
+func (s *epochState) isBypassedVote(vote *protocol.Vote) bool {
+	return ceremony.AbandonsView(vote, s.notarizedView)
+}
+
+// recordBypass takes a reply to the current probe. A member that is active below the order's view has not signed the order, and one
+// that has notarized a later block than the order's never will.
+func (e *Engine) recordBypass(memberIndex int, reply *Message) {
+	epoch, orderView := e.epoch, e.log.signer.View
+	if !e.isRestartVoteOpen() || !reply.Sender.isActiveIn(reply.Sender.View) || reply.Sender.View >= orderView {
+		return
+	}
+	epoch.members[memberIndex].hasBypassed = slices.ContainsFunc(reply.Certificates, func(certificate *protocol.Certificate) bool {
+		return certificate.Vote.Kind != protocol.VoteNullify && certificate.Vote.View > epoch.signedBlockView
+	})
+	if protocol.IsQuorum(epoch.sumStake(func(index int) bool { return epoch.members[index].hasBypassed }), epoch.totalStake) {
+		e.withdrawRestartVote()
+	}
+}
+
+// withdrawRestartVote runs once a quorum has bypassed the order, which can then never be certified. The log does not say what this
+// validator signed before the order, so it recovers like one that has lost its log.
+func (e *Engine) withdrawRestartVote() {
+	e.config.Logger.Warn("the shard has continued without the restart order that this validator has signed", "view", e.log.signer.View)
+	e.log.signer, e.log.isDirty = signerState{Epoch: e.epoch.number}, true
+	e.recovery, e.restart = recoveryState{}, restartState{}
+	for index := range e.epoch.members {
+		e.epoch.members[index].hasBypassed = false
+	}
+}
+
 // AddStoredNotarization applies a notarization that an earlier process passed to Application.StoreNotarization. It ignores one of
 // another epoch.
 func (e *Engine) AddStoredNotarization(now time.Time, notarization *protocol.Certificate) {
@@ -66,8 +104,7 @@ func (e *Engine) AddStoredNotarization(now time.Time, notarization *protocol.Cer
 // signed. A signature excludes every vote below the order's view, whereas a consent binds nobody.
 func (e *Engine) advanceRestart(now time.Time) {
 	order, state, epoch := e.config.Restart, &e.restart, e.epoch
-	state.isOverdue = e.log.signer.Epoch == epoch.number && now.Sub(peer.PickLatest(epoch.notarizedAt, e.startedAt)) > restartTimeout &&
-		ceremony.AbandonsView(&protocol.Vote{View: e.log.signer.View, ParentView: epoch.view - 1}, epoch.view)
+	state.isOverdue = e.isRestartVoteOpen() && now.Sub(peer.PickLatest(epoch.notarizedAt, e.startedAt)) > restartTimeout
 	if order == nil {
 		return
 	}
@@ -77,7 +114,7 @@ func (e *Engine) advanceRestart(now time.Time) {
 			e.log.setComplete(true)
 		}
 		if signer := &e.log.signer; signer.Epoch == order.Epoch && signer.View >= order.View {
-			e.config.IsCopied = false // The order may name a witness as lost.
+			e.config.IsCopied, e.hasGatewayResponse = false, true // The order may name a witness as lost.
 		}
 		*state = restartState{}
 		return
@@ -138,7 +175,7 @@ func (e *Engine) castRestartVote() {
 		e.log.signer.KindMask = 0
 	}
 	e.config.Logger.Warn("signing the restart order", "epoch", order.Epoch, "view", order.View, "block", order.BlockHash)
-	e.restart.hasVoted, e.restart.err = true, errRestartAwaitsVotes
+	e.restart.hasVoted, e.restart.err, e.epoch.signedBlockView = true, errRestartAwaitsVotes, order.BlockView
 	e.earlyMessages = earlyMessageBuffer{} // They are of an epoch that the order reverts.
 	e.recovery.raiseFence(order.View)      // The block may be final already, so nobody votes finalize in that view.
 	e.castVote(order.View, protocol.VoteNotarize, order.BlockView, order.BlockHash)
@@ -155,10 +192,16 @@ func (e *Engine) IsAbandoned(vote *protocol.Vote) bool {
 	return e.belongsToEpoch(vote) && e.isAbandonedView(vote.View)
 }
 
+// isSkippedByOwnVote reports whether this validator's newest vote is for Config.Restart, and that order skips view.
+func (e *Engine) isSkippedByOwnVote(view uint64) bool {
+	order, signer := e.config.Restart, &e.log.signer
+	return order != nil && order.Epoch == e.epoch.number && order.BlockView < view && view < order.View &&
+		signer.Epoch == order.Epoch && signer.View == order.View
+}
+
 // isAbandonedView reports whether a certified restart order, or Config.Restart after this validator's signature, skips view.
 func (e *Engine) isAbandonedView(view uint64) bool {
-	if order, signer := e.config.Restart, &e.log.signer; order != nil && order.Epoch == e.epoch.number && order.BlockView < view &&
-		view < order.View && signer.Epoch == order.Epoch && signer.View == order.View {
+	if e.isSkippedByOwnVote(view) {
 		return true
 	}
 	if view >= e.epoch.notarizedView {

@@ -62,6 +62,17 @@ func (e *Engine) pollWitnesses(now time.Time) (isDone bool) {
 	return (isComplete || e.pollDeadline(now, e.witnessDeadline)) && !e.epoch.isSuccessorClaimed
 }
 
+// pollGateways reports whether the first fence of this process may rest on a stopped shard. Without a gateway's response that could
+// be a rollback, and no client could use the shard anyway. A shard that has certified nothing starts without one.
+func (e *Engine) pollGateways() (isDone bool) {
+	if e.config.GetGatewayResponse == nil {
+		return true
+	}
+	isListed, hasResponded := e.config.GetGatewayResponse()
+	e.hasGatewayResponse = e.hasGatewayResponse || hasResponded
+	return e.hasGatewayResponse || e.hasSetFence || !isListed || (e.epoch.number == 0 && e.epoch.notarizedView == 0)
+}
+
 // confirmCopyByMembers ends the wait of a copied log for silent witnesses unless the logs that do not count form a quorum by
 // themselves. Every quorum of responders then has a member that was not rolled back with them.
 func (e *Engine) confirmCopyByMembers(now time.Time) {

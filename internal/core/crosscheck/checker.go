@@ -60,6 +60,8 @@ type Config struct {
 	AbandonedBranch *chain.Chain
 	// IsAbandonedVote is consensus.Engine.IsAbandoned on a validator, and otherwise nil.
 	IsAbandonedVote func(vote *protocol.Vote) bool
+	// GetFinalizedVote returns the epoch and the view of the highest finalization that the engine holds. It is nil on a gateway.
+	GetFinalizedVote func() (epoch, view uint64)
 	// MayConfirmOrder optionally reports whether this node can speak for its shard in the ceremony of another shard's order.
 	MayConfirmOrder func(now time.Time, order *ceremony.Order) bool
 	// DiscardSlices drops the buffered slices of source. It is set with GetBufferedHeader. See Checker.IsAbandoned.
@@ -168,13 +170,23 @@ func (c *Checker) Handle(now time.Time, from peer.ID, payload []byte) error {
 	if order := received.order; order != nil && (shard == c.shard || shard == order.Shard) {
 		record = c.recordOrder(now, order)
 	}
-	var err error
+	if err := c.dispatchMessage(now, from, shard, received, record); err != nil {
+		c.offenders.AddPenalty(now, from)
+		return fmt.Errorf("witness message: %w", err)
+	}
+	return nil
+}
+
+// dispatchMessage takes the record of the message's order, which may be nil.
+func (c *Checker) dispatchMessage(now time.Time, from peer.ID, shard protocol.ShardID, received *message, record *orderRecord) (err error) {
 	switch {
 	case shard == c.shard && received.closedBranch != nil:
 		err = c.handleClosedBranch(received.closedBranch)
 	case c.evidence != nil:
 	case shard == c.shard && received.haltedHeight != nil:
 		c.serveClosedBranch(from, received.epoch, *received.haltedHeight)
+	case shard == c.shard && received.revokedOrderHash != nil && received.affectedShard == c.shard:
+		c.recordBypass(from, *received.revokedOrderHash)
 	case received.revokedOrderHash != nil:
 		c.handleRevocation(from, shard, received)
 	case received.evidence != nil:
@@ -191,6 +203,8 @@ func (c *Checker) Handle(now time.Time, from peer.ID, payload []byte) error {
 		err = c.recordOutboxProof(shard, received.outboxProof)
 	case !received.isRequest:
 		err = c.handleResponse(now, from, shard, received)
+	case shard == c.shard && received.isRevocationRequest && received.affectedShard == c.shard:
+		c.serveBypass(from, record)
 	case shard == c.shard && received.isRevocationRequest:
 		c.passOnRevocation(from, record, received.affectedShard)
 	case received.order != nil && received.isRevocationRequest:
@@ -200,11 +214,7 @@ func (c *Checker) Handle(now time.Time, from peer.ID, payload []byte) error {
 	default:
 		c.respondToOwnShard(now, from, received)
 	}
-	if err != nil {
-		c.offenders.AddPenalty(now, from)
-		return fmt.Errorf("witness message: %w", err)
-	}
-	return nil
+	return err
 }
 
 func (c *Checker) respondToOtherShard(requester peer.ID, shard protocol.ShardID, epoch uint64, record *orderRecord) {
@@ -290,7 +300,7 @@ func (c *Checker) Tick(now time.Time) time.Time {
 		}
 		c.maintainOrders(now)
 	}
-	return peer.PickEarliest(c.exchangeAt, c.tickQuery(now), c.tickSurvey(now))
+	return peer.PickEarliest(c.exchangeAt, c.tickQuery(now), c.tickSurvey(now), c.tickBypassCheck(now))
 }
 
 func (c *Checker) buildRequest() *message {

@@ -33,6 +33,7 @@ type orderRecord struct {
 	// revocations has an entry for each of listAffectedShards.
 	revocations map[protocol.ShardID]*revocation
 	lostNodeChecks
+	bypassCheck
 }
 
 func newOrderRecord(order *ceremony.Order) *orderRecord {

@@ -48,6 +48,12 @@ func (c *Checker) QueryWitnesses() (isComplete bool) {
 	return len(slices.DeleteFunc(c.listAwaitedPeers(), c.isBehindUpstreams)) == 0 && !c.hasAbsentTier(c.tickedAt)
 }
 
+// GetGatewayResponse reports whether this node has any follower, and whether one has responded to QueryWitnesses.
+func (c *Checker) GetGatewayResponse() (isListed, hasResponded bool) {
+	followers := c.config.Directory.ListFollowers()
+	return len(followers) > 0, slices.ContainsFunc(followers, func(id peer.ID) bool { return slices.Contains(c.query.responders, id) })
+}
+
 // listAwaitedPeers returns the recipients of the next attempt.
 func (c *Checker) listAwaitedPeers() []peer.ID {
 	q := &c.query

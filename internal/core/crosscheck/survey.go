@@ -120,6 +120,9 @@ func (c *Checker) sendSurveyRequests(now time.Time, recipients []peer.ID, survey
 	}
 	request := c.buildRequest()
 	request.survey = &survey
+	if record := cmp.Or(c.ownOrder, c.findNewestOwnOrder(func(*orderRecord) bool { return true })); record != nil {
+		request.order = record.Order // Every tier needs it before the shard continues. See MayBeAbandoned.
+	}
 	for _, id := range recipients {
 		c.sendMessage(id, request)
 	}

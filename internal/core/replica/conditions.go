@@ -50,7 +50,10 @@ func (r *Replica) ListConditions(now time.Time) (conditions []health.Condition) 
 	case engine.LacksCompleteLogs:
 		conditions = append(conditions, health.CodeVoteLogsLost.GetDefinition())
 	}
-	if engine.Phase != consensus.PhaseRecovered {
+	if engine.AwaitsGateway {
+		conditions = append(conditions, health.CodeRecovering.NewCondition(
+			"the shard was stopped, and continues once a gateway in followers has responded, because that may hold later blocks"))
+	} else if engine.Phase != consensus.PhaseRecovered {
 		conditions = append(conditions, health.CodeRecovering.NewCondition("it is in the phase %q at view %d, is_vote_log_complete is %t",
 			engine.Phase, engine.View, engine.IsLogComplete))
 	}

@@ -33,7 +33,7 @@ func writeShard(t *testing.T) (validators []*devnet.Node, twin *devnet.Node) {
 	t.Cleanup(network.Close)
 	require.NoError(t, network.PlaceLocally())
 	for _, node := range network.Nodes {
-		node.Config.LogLevel = slog.LevelError
+		node.Config.LogLevel, node.Config.Followers = slog.LevelError, nil // The gateway never runs.
 	}
 	require.NoError(t, network.Write(network.Nodes))
 	return network.ListNodes(devnet.RoleValidator), network.ListNodes(devnet.RoleTwin)[0]

@@ -62,6 +62,7 @@ func startPaidFork(t *testing.T) *shard {
 	s.RunFor(3 * time.Second)
 	s.injectIsolation(5 * time.Second)
 	s.rollBackAfter(2 * time.Second)
+	s.startEmptyGateway()
 	s.cutOffHost(s.gateways[0], forkDuration+2*time.Second)
 	other.submitBurst()
 	other.submitBurst()

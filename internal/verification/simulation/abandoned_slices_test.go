@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -202,4 +203,30 @@ func TestValidatorThatHasLostItsSignerDirectoryHasEveryOrderOnceItVotes(t *testi
 	_, stored, err := store.OpenLog(cloneDisk(wiped.disk.memory, false), ordersPath)
 	require.NoError(t, err)
 	assert.Equal(t, records, stored)
+}
+
+func TestLoneSignerOfAnOrderVotesAgainOnceTheShardHasBypassedIt(t *testing.T) {
+	for _, keepsOrder := range []bool{false, true} {
+		t.Run(strconv.FormatBool(keepsOrder), func(t *testing.T) {
+			t.Parallel()
+			s, order := stallUntilIntactValidatorReturns(t, 24*time.Hour)
+			participants := slices.Clone(s.validators[:3])
+			hasSigned := func(h *host) bool { return h.process != nil && h.process.newestVotes != sentVotes{} }
+			s.restartWithOrder(order, participants...)
+			require.True(t, s.RunUntil(3*time.Second, func() bool { return slices.ContainsFunc(participants, hasSigned) }))
+			signer := participants[slices.IndexFunc(participants, hasSigned)]
+			others := slices.DeleteFunc(participants, func(h *host) bool { return h == signer })
+			s.restartWithOrder(nil, others...)
+			if !keepsOrder {
+				signer.restartProcess(time.Millisecond)
+				signer.restartOrder, signer.newestVotes = nil, sentVotes{}
+			}
+			s.RunFor(10 * time.Second)
+			s.restartWithOrder(nil, signer) // The others still hold its vote for the order.
+			s.RunFor(certificationLimit)
+			others[0].killProcess()
+			s.requireProgress(t, signer)
+			require.Nil(t, s.violation)
+		})
+	}
 }

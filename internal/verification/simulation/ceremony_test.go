@@ -122,6 +122,7 @@ func TestForkedShardContinuesOnTheBranchThatTheUnionKeeps(t *testing.T) {
 	s := startQuietWorld(t, 11, 24*time.Hour)
 	gateway := s.gateways[0]
 	s.rollBackAfter(3 * time.Second)
+	s.startEmptyGateway()
 	s.cutOffHost(gateway, 4*time.Second)
 	s.injectIsolation(8 * time.Second)
 	s.RunFor(8 * time.Second)
@@ -152,6 +153,7 @@ func TestResolvedForkHaltsOnlyTheNodesOfTheAbandonedBranch(t *testing.T) {
 			s.injectIsolation(11 * time.Second) // The other shard credits nothing of the abandoned branch.
 			s.RunFor(time.Second)
 			s.rollBackAfter(2 * time.Second)
+			s.startEmptyGateway()
 			s.cutOffHost(gateway, 4*time.Second)
 			s.RunFor(8 * time.Second)
 			require.Equal(t, []health.Code{health.CodeFork}, gateway.listConditionCodes())

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nalora/nalora/internal/core/consensus"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/ceremony"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
@@ -106,10 +107,24 @@ func (h *host) isRestartVote(vote *protocol.Vote) bool {
 
 // checkFence checks that a process only nullifies, or repeats its restart vote, in the views that earlier ones may have used.
 func (p *process) checkFence(key viewKey, isRepeatable bool) {
+	if signed := &p.host.restartVote; !isRepeatable && key.epoch == signed.Epoch && key.view < signed.View {
+		p.checkWithdrawal()
+	}
 	h, inheritedView := p.host, p.inheritedViews[key.epoch]
 	h.shard.checkFact(TagFinality, isRepeatable || h.mayEquivocate || key.view > inheritedView,
 		"%s is active in view %d of epoch %d, but signed in view %d before its restart", h, key.view, key.epoch, inheritedView)
 	h.signedViews[key.epoch] = max(h.signedViews[key.epoch], key.view)
+}
+
+// checkWithdrawal checks that a host votes below its restart vote only once the shard has notarized a view that the order skips.
+// The fence of its earlier votes still holds.
+func (p *process) checkWithdrawal() {
+	h, signed, notarized := p.host, p.host.restartVote, p.host.shard.votes.newestNotarized
+	h.shard.checkFact(TagFinality, h.mayEquivocate || notarized.epoch > signed.Epoch || ceremony.AbandonsView(&signed, notarized.view),
+		"%s votes below its restart vote of view %d, which the shard has not bypassed", h, signed.View)
+	h.signedViews[signed.Epoch], h.restartVote = h.viewBeforeRestart, protocol.Vote{}
+	p.inheritedViews[signed.Epoch] = h.viewBeforeRestart
+	h.newestVotes[protocol.VoteNotarize], p.newestVotes[protocol.VoteNotarize] = protocol.Vote{}, protocol.Vote{}
 }
 
 func (p *process) observeVote(vote protocol.Vote) {
@@ -126,6 +141,9 @@ func (p *process) observeVote(vote protocol.Vote) {
 		p.recordVotedBlock(vote)
 	}
 	s.votes.addSigner(vote, memberIndex)
+	if h.isRestartVote(&vote) && vote != h.restartVote {
+		h.restartVote, h.viewBeforeRestart = vote, h.signedViews[vote.Epoch]
+	}
 	p.checkFence(viewKey{vote.Epoch, vote.View}, vote.Kind == protocol.VoteNullify || h.isRestartVote(&vote))
 	for _, newest := range [...]*protocol.Vote{&p.newestVotes[vote.Kind], &h.newestVotes[vote.Kind]} {
 		if compareViews(viewKey{vote.Epoch, vote.View}, viewKey{newest.Epoch, newest.View}) > 0 {

@@ -56,6 +56,21 @@ func (s *shard) rollBackAfter(duration time.Duration) {
 	}
 }
 
+// startEmptyGateway follows rollBackAfter. The validators list that gateway in their next start, and it responds to them for 3 s.
+func (s *shard) startEmptyGateway() {
+	empty := s.createHost(s.generateKey(), nil)
+	empty.installSigner(true)
+	s.RunAfter(time.Second-time.Millisecond, func() { s.gateways = append(s.gateways, empty) })
+	s.RunAfter(time.Second+time.Millisecond, func() {
+		s.gateways = s.gateways[:1]
+		empty.startProcess()
+	})
+	s.RunAfter(4*time.Second, func() {
+		empty.isRetired = true
+		empty.killProcess()
+	})
+}
+
 // requireMissingBlocks expects the condition on a quorum, which are the signers of the certificate that a witness has shown.
 func (s *shard) requireMissingBlocks(t *testing.T) {
 	t.Helper()
@@ -106,6 +121,7 @@ func TestEveryNodeThatLearnsOfAForkHalts(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := startQuietWorld(t, 3, 24*time.Hour)
 			s.rollBackAfter(1500 * time.Millisecond)
+			s.startEmptyGateway()
 			s.cutOffHost(s.gateways[0], gatewayOutage)
 			halting := s.validators
 			if gatewayOutage < disasterPeriod {
@@ -141,6 +157,7 @@ func TestShardThatHasForkedStopsAtACertificateOfTheOldBranch(t *testing.T) {
 			})
 		}
 		s.rollBackAfter(10 * time.Second)
+		s.startEmptyGateway()
 		s.cutOffHost(s.gateways[0], disasterPeriod)
 		s.injectIsolation(5 * time.Second)
 		s.RunFor(10 * time.Second)

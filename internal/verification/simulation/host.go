@@ -58,6 +58,9 @@ type host struct {
 	newestVotes sentVotes // Those that its disk must still justify.
 	// signedViews holds, by epoch, the highest view in which any of its processes has signed or proposed.
 	signedViews map[uint64]uint64
+	// restartVote is its newest vote for a restart order, or zero. viewBeforeRestart is the entry of signedViews before that vote.
+	restartVote       protocol.Vote
+	viewBeforeRestart uint64
 	// nullifiedViews holds, by epoch, the highest view that any of its processes has voted to nullify.
 	nullifiedViews map[uint64]uint64
 	// mayEquivocate is set once it has lost its vote log in a shard where that counts as a Byzantine fault.

@@ -3,7 +3,6 @@
 package simulation
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -14,10 +13,12 @@ import (
 	"github.com/nalora/nalora/internal/testnet/knownissue"
 )
 
+// A gateway without the later blocks responds, and the one that holds them is silent.
 func TestKnownIssueRollbackWithSlowWitnesses(t *testing.T) {
 	const witnessOutage = 4 * time.Second
 	s := startQuietWorld(t, 3, 24*time.Hour)
 	s.rollBackAfter(1500 * time.Millisecond)
+	s.startEmptyGateway()
 	s.cutOffHost(s.gateways[0], witnessOutage)
 	s.injectIsolation(witnessOutage)
 	s.RunFor(3 * witnessOutage)
@@ -68,17 +69,4 @@ func TestKnownIssueCeremonyMissesUnknownNode(t *testing.T) {
 	s.startCeremony()
 	s.RunFor(4 * time.Second)
 	assert.Nil(knownissue.ExpectFailure(t), s.violation)
-}
-
-func TestKnownIssueLoneSignerOfAnOrderStaysFenced(t *testing.T) {
-	s, order := stallUntilIntactValidatorReturns(t, 24*time.Hour)
-	participants := s.validators[:3]
-	hasSigned := func(h *host) bool { return h.process != nil && h.process.newestVotes != sentVotes{} }
-	s.restartWithOrder(order, participants...)
-	require.True(t, s.RunUntil(3*time.Second, func() bool { return slices.ContainsFunc(participants, hasSigned) }))
-	signer, height := participants[slices.IndexFunc(participants, hasSigned)], len(s.history)
-	s.restartWithOrder(nil, participants...)
-	s.RunFor(15 * time.Second)
-	require.Greater(t, len(s.history), height+2, "the others have resumed without the order")
-	assert.Empty(knownissue.ExpectFailure(t), signer.listConditionCodes())
 }

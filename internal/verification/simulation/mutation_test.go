@@ -140,6 +140,7 @@ var reversionMutations = []mutation{
 		"second tier never covered", TagLiveness, "internal/core/crosscheck/survey.go",
 		"!entries[holder{id: id}].isCovered", "true",
 	},
+	{"no gateway awaited", TagFinality, "internal/core/consensus/witnesses.go", "e.config.GetGatewayResponse == nil", "true"},
 	{"copied log trusted", TagFinality, "internal/core/replica/replica.go", "IsCopied: r.origin.isCopied", "IsCopied: false"},
 	{
 		"buffered slice credited", TagExactlyOnce, "internal/core/crosscheck/abandoned_slices.go",
@@ -154,7 +155,7 @@ var reversionMutations = []mutation{
 		"head.Inboxes[shard].VerifyPrefix(remote.Outbox, remainder) != nil", "len(remainder) < 0",
 	},
 	{
-		"abandoned blocks fetched", TagLiveness, "internal/core/replica/replica.go", "r.chain.RefuseAbandoned(r.engine.IsAbandoned)", "",
+		"abandoned blocks fetched", TagLiveness, "internal/core/replica/replica.go", "r.chain.RefuseAbandoned(r.isAbandonedVote)", "",
 	},
 	{
 		"abandoned epoch witnessed", TagLiveness, "internal/core/crosscheck/query.go", "c.isOfAbandonedEpoch(response.header)", "false",

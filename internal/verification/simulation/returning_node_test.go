@@ -182,3 +182,25 @@ func TestValidatorsRefuseASecondOrderOfTheSameMillisecond(t *testing.T) {
 	}
 	assert.Contains(t, s.validators[0].describeConditions(), "same millisecond")
 }
+
+func TestGatewayFetchesNoAbandonedBlockBeforeTheFirstNewOne(t *testing.T) {
+	t.Parallel()
+	s := startQuietWorld(t, 15, 24*time.Hour)
+	gateway := s.gateways[0]
+	order, reconnectNode := s.abandonBlocksOf(s.validators[3], 2*time.Second)
+	height := gateway.getHeight()
+	s.reconnectBeforeFirstBlock(t, order, reconnectNode)
+	assert.Equal(t, height, gateway.getHeight())
+	s.requireProgress(t, s.validators[:3]...)
+	assert.NotContains(t, gateway.listConditionCodes(), health.CodeFork)
+	assert.InDelta(t, s.validators[0].getHeight(), gateway.getHeight(), 2)
+}
+
+func TestGatewayFollowsAShardThatResumesWithoutItsOrder(t *testing.T) {
+	t.Parallel()
+	s, order := stallUntilIntactValidatorReturns(t, 24*time.Hour)
+	height := len(s.history)
+	s.restartWithOrder(order, s.validators[0])
+	require.True(t, s.RunUntil(4*time.Second+certificationLimit, func() bool { return len(s.history) > height }))
+	assert.True(t, s.RunUntil(500*time.Millisecond, func() bool { return s.gateways[0].getHeight() > uint64(height) }))
+}

@@ -168,10 +168,10 @@ func (r *reversion) rollBackShards() {
 		return from.shard == source && to.shard == source && !from.isGateway() && !to.isGateway() && to != r.absent
 	})
 	r.RunFor(time.Second)
-	// An undeclared rollback is safe only if a witness shows a later block in time, or if a copy waits for that witness.
+	// An undeclared rollback is safe only if a witness shows a later block in time, or if the validators wait for that witness.
 	losses := []diskLoss{diskRestored}
 	hasGateway := r.exposure == exposureNone && r.absent.isGateway()
-	if r.exposure == exposureAll || (hasGateway && r.returnStep == stepStart) {
+	if r.exposure == exposureAll || (hasGateway && (r.returnStep == stepStart || r.absent == source.gateways[0])) {
 		losses = append(losses, diskOld, diskOld, diskCopied)
 	} else if hasGateway {
 		losses = append(losses, diskCopied)

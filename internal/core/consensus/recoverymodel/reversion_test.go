@@ -38,6 +38,9 @@ const (
 	ruleOrderSync     ceremonyRule = "a validator fetches its lost orders before it votes"
 	ruleLaterEpoch    ceremonyRule = "a header from after a key step counts as a witness"
 	ruleInboxProof    ceremonyRule = "a stalled destination proves its inbox before it continues"
+	ruleMarker        ceremonyRule = "the first new block appends a restart marker"
+	ruleThirdShard    ceremonyRule = "a third shard confirms only what the stalled shard has shown"
+	ruleWithdrawal    ceremonyRule = "a signer withdraws only once a quorum has bypassed the order"
 	noRule            ceremonyRule = ""
 )
 
@@ -47,15 +50,19 @@ type ceremonyState struct {
 	isHolderNamed                        bool
 	isAfterKeyStep                       bool // The source cannot verify the block's certificate.
 	hasLostCredit                        bool // The destination is stalled too, and the order names its only node with the credit as lost.
+	isAheadOfOrder                       bool // The block is of a later epoch, and has a time after the order's.
 	hasHolderReturned, hasCreditReturned bool
 
 	// The next sets hold validators of the source.
 	started, consented, signed, hasBlock validatorSet
+	withdrawn                            validatorSet // Their signatures still count.
 	isCertified, hasContinued            bool
 	// The next sets hold validators of the destination.
 	buffered, recorded, confirmed, forgotten validatorSet
 	isCredited, hasDestinationContinued      bool
 	isWitnessed                              bool // A confirmation has shown the block's header.
+	// A third shard can credit a transfer that spends the returned credit until it has confirmed the order.
+	hasThirdConfirmed, isSpendCredited bool
 }
 
 func countMembers(set validatorSet) (count int) {
@@ -72,7 +79,8 @@ func (s *ceremonyState) mayConsent(member validatorSet, removed ceremonyRule) bo
 	isSurveyed := s.holder == firstTierHolder || (s.holder == secondTierHolder && removed != ruleTiers)
 	awaitsHolder := isSurveyed && (s.hasHolderReturned || (!s.isHolderNamed && removed != ruleSurvey))
 	isWitnessed := s.isWitnessed && (!s.isAfterKeyStep || removed != ruleLaterEpoch)
-	return s.started&member != 0 && s.hasBlock&member == 0 && !awaitsHolder && !isWitnessed && countMembers(s.confirmed) >= shardQuorum
+	return s.started&member != 0 && s.hasBlock&member == 0 && !awaitsHolder && !isWitnessed && countMembers(s.confirmed) >= shardQuorum &&
+		(s.hasThirdConfirmed || !s.hasLostCredit)
 }
 
 // listSuccessors returns the states after each enabled step.
@@ -89,8 +97,10 @@ func (s ceremonyState) listSuccessors(removed ceremonyRule) (successors []ceremo
 		addStep(s.mayConsent(member, removed), func(next *ceremonyState) { next.consented |= member })
 		hasConsent := countMembers(s.consented|member) >= shardQuorum || removed == ruleConsent
 		addStep(s.mayConsent(member, removed) && hasConsent, func(next *ceremonyState) { next.signed |= member })
-		addStep(s.hasHolderReturned && (s.signed&member == 0 || removed == ruleSignerRefuses),
+		addStep(s.hasHolderReturned && (s.signed&^s.withdrawn&member == 0 || removed == ruleSignerRefuses),
 			func(next *ceremonyState) { next.hasBlock |= member })
+		isBypassed := countMembers(s.hasBlock&^s.signed) >= shardQuorum || (removed == ruleWithdrawal && s.hasBlock != 0)
+		addStep(s.signed&member != 0 && isBypassed, func(next *ceremonyState) { next.withdrawn |= member })
 		addStep(s.started != 0, func(next *ceremonyState) {
 			next.isWitnessed = s.isWitnessed || s.isCredited || s.buffered&member != 0
 			next.recorded, next.confirmed, next.buffered = s.recorded|member, s.confirmed|member, s.buffered&^member
@@ -105,7 +115,12 @@ func (s ceremonyState) listSuccessors(removed ceremonyRule) (successors []ceremo
 	addStep(countMembers(s.signed) >= shardQuorum, func(next *ceremonyState) { next.isCertified = true })
 	addStep(s.isCertified && countMembers(^s.hasBlock) >= shardQuorum, func(next *ceremonyState) { next.hasContinued = true })
 	hasVoters := countMembers(^s.recorded) >= shardQuorum || removed == ruleRecordedOrder
-	addStep(s.buffered != 0 && hasVoters, func(next *ceremonyState) { next.isCredited = true })
+	addStep(s.buffered != 0 && hasVoters && !s.isAheadOfOrder, func(next *ceremonyState) { next.isCredited = true })
+	addStep(s.isAheadOfOrder && s.hasHolderReturned && s.hasContinued && removed == ruleMarker,
+		func(next *ceremonyState) { next.isCredited = true })
+	addStep(s.hasCreditReturned && !s.hasThirdConfirmed, func(next *ceremonyState) { next.isSpendCredited = true })
+	addStep(s.hasLostCredit && (!s.isSpendCredited || removed == ruleThirdShard),
+		func(next *ceremonyState) { next.hasThirdConfirmed = true })
 	addStep(s.hasLostCredit && !s.hasDestinationContinued, func(next *ceremonyState) { next.hasCreditReturned = true })
 	addStep(s.hasLostCredit && s.hasContinued && (!s.hasCreditReturned || removed == ruleInboxProof), func(next *ceremonyState) {
 		next.hasDestinationContinued, next.isCredited = true, s.hasCreditReturned
@@ -115,7 +130,7 @@ func (s ceremonyState) listSuccessors(removed ceremonyRule) (successors []ceremo
 
 func (s *ceremonyState) findViolation() string {
 	switch {
-	case s.isCertified && s.isCredited:
+	case s.isCertified && (s.isCredited || s.isSpendCredited):
 		return "a reverted debit is credited"
 	case s.isCertified && s.holder != noHolder && !s.isHolderNamed:
 		return "the block of an unnamed node is reverted"
@@ -139,6 +154,7 @@ func searchReversions(removed ceremonyRule) (violations []string, canContinue bo
 			queue = append(queue, initial)
 		}
 	}
+	queue = append(queue, ceremonyState{holder: firstTierHolder, isHolderNamed: true, isAheadOfOrder: true})
 	for isVisited := map[ceremonyState]bool{}; len(queue) > 0; {
 		s := queue[len(queue)-1]
 		queue = queue[:len(queue)-1]
@@ -168,6 +184,9 @@ func TestCeremonyThatRevertsABlockNeedsEveryRule(t *testing.T) {
 		ruleOrderSync:     "a reverted debit is credited",
 		ruleLaterEpoch:    "a reverted debit is credited",
 		ruleInboxProof:    "a reverted debit is credited",
+		ruleMarker:        "a reverted debit is credited",
+		ruleThirdShard:    "a reverted debit is credited",
+		ruleWithdrawal:    "no quorum can extend the order's block",
 	} {
 		t.Run(string(removed), func(t *testing.T) {
 			t.Parallel()
