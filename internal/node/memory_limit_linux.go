@@ -8,7 +8,7 @@ import (
 )
 
 // readDataLimit returns what RLIMIT_DATA leaves to Go. That limit also counts memory that is mapped and never used: static buffers,
-// and in a build with cgo 8 MiB of stack for each thread.
+// and in a build with cgo the stack of each thread.
 func readDataLimit() (uint64, error) {
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_DATA, &limit); err != nil || limit.Cur == unix.RLIM_INFINITY {

@@ -18,5 +18,4 @@ audits only as many shards at a time as fit. A state that must be built whole is
 
 **Tests.** `second_state_test.go` in `internal/core/chain`.
 
-**Not explained.** In an independent test, a syncing gateway under `ulimit -d` of 470 MiB crashed in one of three runs, and not at 512 MiB. Its log is lost. Four syncs of 800,000 accounts at 470 MiB did not
-repeat it. That limit leaves about 346 MiB, which is less than the 384 MiB that a node reserves, so every count is at its floor.
+The crash of a syncing gateway under `ulimit -d` of 470 MiB had [another cause](thread-stacks-exhaust-the-data-limit.md).
