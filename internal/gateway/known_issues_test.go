@@ -30,3 +30,13 @@ func TestKnownIssueAbsentArchiveCopyStopsPayments(t *testing.T) {
 		return err == nil && hasConditions(health.CodeDiskBudgetReached)(status)
 	}, 50*time.Second, 100*time.Millisecond, "a gateway with this condition refuses transfers")
 }
+
+func TestKnownIssueFreeTransfersFillTheDisk(t *testing.T) {
+	c, payer := startGatewayWithPayer(t, func(c *cluster) { c.gateways[0].Config.DiskBudgetMiB = 4 })
+	require.Zero(t, c.Genesis.Parameters.Fee)
+	c.payUntilStopped(payer)
+	assert.Never(knownissue.ExpectFailure(t), func() bool {
+		status, err := connectAPI(c.gateways[0]).GetStatus(c.ctx, &api.GetStatusRequest{})
+		return err == nil && hasConditions(health.CodeDiskBudgetReached)(status)
+	}, 50*time.Second, 100*time.Millisecond, "one account has made the gateway refuse all others, and paid no fee")
+}

@@ -33,3 +33,6 @@ Three tests whose premise is a full window of 24,576 now hold it at that size, w
 A gateway could refuse overdrafts, but an account with one minor unit can as well pay itself, and that transfer is valid. In 7 s at 20,000 a second, overdrafts took 35 MiB on a validator and 68 MiB
 on a gateway, and such transfers 33 and 98 MiB. A limit per account fails too, because new accounts are free. Only a fee makes storage cost its sender something. The default fee is 1, `nalora genesis`
 warns about 0, and an archive or a retention bounds the blocks on a node's disk.
+
+No rule can do without the fee. The ledger knows only keys, and at a fee of 0 one party can create any number of funded accounts for nothing. So every sequence of transfers that honest payers may send, that party can send too.
+A rule that bounds the bytes of that party therefore refuses honest transfers at the same bound, which is what the disk budget does. `TestKnownIssueFreeTransfersFillTheDisk` shows that refusal.

@@ -80,23 +80,23 @@ func requireSync(t *testing.T, c *cluster, config Config, payloadBytes int) {
 	}
 }
 
-func newSlowLinkCluster(t *testing.T, accountCount int) *cluster {
+func newSlowLinkCluster(t *testing.T, accountCount, sourceCount int) *cluster {
 	c := newClusterWithAccounts(t, 0, 1, accountCount)
 	c.limits.SnapshotResponseBytes = 0 // The default.
-	for range 3 {
+	for range sourceCount {
 		c.sources = append(c.sources, c.addNode(Config{}))
 	}
 	return c
 }
 
 func TestSnapshotUsesMostOfASlowLink(t *testing.T) {
-	c := newSlowLinkCluster(t, 100_000)
+	c := newSlowLinkCluster(t, 100_000, 3)
 	c.appendBlocks(3500) // They cost more than a snapshot.
 	requireSync(t, c, Config{MaxCatchUpBytes: 1}, int(c.sources[0].EstimateSnapshotBytes()))
 }
 
 func TestBlockSyncUsesMostOfASlowLink(t *testing.T) {
-	c := newSlowLinkCluster(t, 0)
+	c := newSlowLinkCluster(t, 0, 3)
 	for range 80 {
 		chaintest.AppendTransfers(c.reference, 1, 1024)
 	}
