@@ -26,10 +26,14 @@ was 3.1 and 3.4 s before, and 3.0 and 3.6 s after. Its floods share those cores,
 
 **Failed attempt.** A member that was busy past its deadline waited one more term timeout. That helped less, and a faulty leader could have lengthened every term with a large block.
 
+**Failed attempt at 400 ms.** The trace shows that each block takes 800 ms, so a transfer needs up to 1.6 s under an honest leader, which has 1.43 s with its reserve. Raising the reserve's limit from 1 s to 1.25 s, and to all that
+the budget leaves, changed the longest wait from 4.7 s to 4.8 and 5.3 s. Four faulty terms take 570 ms each, and a faulty leader can spend the reserve too. That round trip is eight times the promised one, and the wait is within
+the documented formula.
+
 **Cost.** The consensus message has a further flag (`CM5`). A committee with unequal stakes has fewer leaders.
 
 **What remains.** With 25 equal stakes at 50 ms, eight faulty terms use the whole budget, so a needed member that takes 400 ms per block cannot fit. Each faulty term also waits one round trip for a distant member's
 nullify vote: `TestKnownIssueSlowMemberBesideFaultyOnes`, at 400 ms.
 
 **Tests.** `TestBusyHonestMembersBesideWithheldVotesDelayNoTransferByThreeSeconds`, `TestFaultyRestartsDoNotStopASlowShard`, `TestMemberJoinsAThirdThatGrantsTheReserveOncePerWait`,
-`TestLeadersAreTheFewestMembersThatIncludeTwoHonestOnes`.
+`TestLeadersIncludeTwoHonestMembersAndNoneThatLengthensTheWorstWait`.

@@ -26,7 +26,15 @@ transaction that an overloaded gateway refuses.
 
 **Test.** `TestForgeryGetsOneRefusalFromAFullPoolWhetherOrNotItsNonceIsUsed`.
 
-## A gateway can make the leader upload 24 MiB: open
+## A gateway could make the leader upload 24 MiB
 
-Not reproduced, because it needs 25 validators with limited links. The upload is also how a gateway that reaches only the leader is served. Proposing a large batch only after a third of the stake has
+A gateway sends a full batch to the leader alone, and 24 members fetch it. A batch that paid no fee already had its gateway ignored, for a time that doubles up to a minute.
+
+**Cause.** That rule counted transactions. With 205 small paid transfers beside 204 large skipped transactions, a gateway had no penalty, and the upload was unbounded.
+
+**Fix.** The rule counts bytes.
+
+**Limits.** One unpaid upload a minute remains, which is 0.4 MiB/s per faulty gateway. The upload is also how a gateway that reaches only the leader is served. Proposing a large batch only after a third of the stake has
 listed it would end that, and delay every full batch.
+
+**Test.** `TestGatewayCausesOneUnpaidUploadAMinute`.

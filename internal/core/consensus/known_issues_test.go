@@ -3,7 +3,6 @@
 package consensus
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -12,20 +11,15 @@ import (
 	"github.com/nalora/nalora/internal/testnet/knownissue"
 )
 
-// Both honest leaders after the faulty ones miss their deadlines once.
-func TestKnownIssueFaultyLeadersGetSecondTerms(t *testing.T) {
-	c := startDistantCluster(t, equalStakes, 25*time.Millisecond)
-	c.establishLeader(c.nodes[0])
-	for _, leader := range c.nodes[:faultyCount] {
-		leader.isStuck, leader.withholdsVotes = true, true
+// The first leader keeps the members 60% busy beside a backlog. The next one would saturate them.
+func TestKnownIssueLeaderThrottlesTheShard(t *testing.T) {
+	const duration = 5 * time.Second
+	countBlocks := func(proposalDelay time.Duration) int {
+		c := startLedCluster(t, stallStakes)
+		c.blockCost, c.nodes[0].proposalDelay = saturatedBlockCost, proposalDelay
+		c.RunFor(livenessBound)
+		_, blockCount := c.measureWorkGap(duration)
+		return blockCount
 	}
-	missedTerms := []uint64{c.nodes[0].getTerm() + faultyCount, c.nodes[0].getTerm() + faultyCount + 1}
-	c.delayMessages(func(_, _ *testNode, message *Message) time.Duration {
-		if message.Proposal != nil && slices.Contains(missedTerms, GetTerm(message.Sender.View)) {
-			return time.Second
-		}
-		return 0
-	})
-	gap, _ := c.measureWorkGap(8 * time.Second)
-	assert.Less(knownissue.ExpectFailure(t), gap, livenessBound)
+	assert.Greater(knownissue.ExpectFailure(t), countBlocks(testBlockInterval*2/3), countBlocks(0)*9/10)
 }

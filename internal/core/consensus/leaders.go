@@ -13,9 +13,7 @@ import (
 func countHeaviestThird(memberCount int) int { return (memberCount + 2) / 3 }
 
 // ListLeaderIndexes returns the indexes of the leaders, by descending stake and then ascending index. Term t is led by element
-// t modulo their count. They are the fewest heaviest members that hold a third of the stake without any one of them. Two are then
-// honest, so one that misses a deadline does not give the faulty ones a second turn. If that takes more than one member beyond the
-// heaviest third, they are that third, which includes an honest one.
+// t modulo their count.
 func ListLeaderIndexes(document *protocol.StakeDocument) []int {
 	indexes := make([]int, len(document.Members))
 	for index := range indexes {
@@ -24,18 +22,37 @@ func ListLeaderIndexes(document *protocol.StakeDocument) []int {
 	slices.SortStableFunc(indexes, func(first, second int) int {
 		return cmp.Compare(document.Members[second].Stake, document.Members[first].Stake)
 	})
-	thirdCount, lightestStake := countHeaviestThird(len(indexes)), uint64(0)
-	for rank := 1; rank < min(thirdCount+1, len(indexes)); rank++ {
-		if lightestStake += document.Members[indexes[rank]].Stake; protocol.IntersectsQuorums(lightestStake, document.SumStake()) {
-			return indexes[:rank+1]
+	leaderCount := countRequiredLeaders(document, indexes)
+	// If second terms of the faulty leaders would exceed the bound, further members lead first. They must not lengthen the worst wait.
+	if termCount := countTermsToThird(document, indexes[:leaderCount]); leaderCount+termCount > termsPerBound {
+		for leaderCount < min(termsPerBound, len(indexes)/2+1) && countTermsToThird(document, indexes[:leaderCount+1]) == termCount {
+			leaderCount++
 		}
 	}
-	return indexes[:thirdCount]
+	return indexes[:leaderCount]
+}
+
+// countRequiredLeaders returns the fewest members at the start of sortedIndexes that hold a third of the stake without any one of them.
+// Two are then honest, so one that misses a deadline does not give the faulty ones a second term. If that takes more than one member
+// beyond the heaviest third, it returns the size of that third, which includes an honest one.
+func countRequiredLeaders(document *protocol.StakeDocument, sortedIndexes []int) int {
+	thirdCount, lightestStake := countHeaviestThird(len(sortedIndexes)), uint64(0)
+	for rank := 1; rank < min(thirdCount+1, len(sortedIndexes)); rank++ {
+		if lightestStake += document.Members[sortedIndexes[rank]].Stake; protocol.IntersectsQuorums(lightestStake, document.SumStake()) {
+			return rank + 1
+		}
+	}
+	return thirdCount
 }
 
 // countTermsToHonestLeader returns the fewest consecutive terms whose leaders always hold a third of the stake.
-func countTermsToHonestLeader(document *protocol.StakeDocument) (termCount int) {
-	leaderIndexes, totalStake := ListLeaderIndexes(document), document.SumStake()
+func countTermsToHonestLeader(document *protocol.StakeDocument) int {
+	return countTermsToThird(document, ListLeaderIndexes(document))
+}
+
+// countTermsToThird is countTermsToHonestLeader for a rotation of leaderIndexes.
+func countTermsToThird(document *protocol.StakeDocument, leaderIndexes []int) (termCount int) {
+	totalStake := document.SumStake()
 	for first := range leaderIndexes {
 		count := 0
 		for stake := uint64(0); !protocol.IntersectsQuorums(stake, totalStake); count++ {

@@ -33,12 +33,15 @@ func TestAnyThirdOfTheMembersInConsecutiveTermsHoldsAThirdOfTheStake(t *testing.
 	}
 }
 
-func TestLeadersAreTheFewestMembersThatIncludeTwoHonestOnes(t *testing.T) {
+func TestLeadersIncludeTwoHonestMembersAndNoneThatLengthensTheWorstWait(t *testing.T) {
 	for _, test := range []struct {
 		stakes                 []uint64
 		leaderCount, termCount int
 	}{
-		{equalStakes, 10, 9},
+		{equalStakes, 12, 9},
+		{slices.Repeat([]uint64{1}, 16), 9, 6},
+		{slices.Repeat([]uint64{1}, 100), 35, 34},
+		{slices.Repeat([]uint64{1}, 13), 6, 5},
 		{[]uint64{20, 15, 7, 6, 5, 5, 4, 4, 3, 3, 3, 3, 2, 2, 2, 2, 2, 2, 2, 2, 2, 1, 1, 1, 1}, 6, 5},
 		{[]uint64{70, 10, 10, 10}, 2, 2},
 	} {
@@ -71,6 +74,31 @@ func TestOneMissedDeadlineDoesNotGiveFaultyLeadersASecondTerm(t *testing.T) {
 			gap, _ := c.measureWorkGap(5 * time.Second)
 			assert.Less(t, gap, livenessBound-gatewayAllowance)
 			assert.Greater(t, c.nodes[24].getTerm(), missedTerm)
+		})
+	}
+}
+
+// The honest leaders after the eight faulty ones miss their deadlines once each.
+func TestSeveralMissedDeadlinesDoNotGiveFaultyLeadersSecondTerms(t *testing.T) {
+	for missedCount := uint64(2); missedCount < termsPerBound-faultyCount; missedCount++ {
+		t.Run(fmt.Sprint(missedCount, " late proposals"), func(t *testing.T) {
+			t.Parallel()
+			c := startDistantCluster(t, equalStakes, 25*time.Millisecond)
+			c.establishLeader(c.nodes[0])
+			for _, leader := range c.nodes[:faultyCount] {
+				leader.isStuck, leader.withholdsVotes = true, true
+			}
+			firstMissedTerm := c.nodes[0].getTerm() + faultyCount
+			c.delayMessages(func(_, _ *testNode, message *Message) time.Duration {
+				term := GetTerm(message.Sender.View)
+				if message.Proposal != nil && term >= firstMissedTerm && term < firstMissedTerm+missedCount {
+					return time.Second
+				}
+				return 0
+			})
+			gap, _ := c.measureWorkGap(8 * time.Second)
+			assert.Less(t, gap, livenessBound)
+			assert.Equal(t, firstMissedTerm+missedCount, c.nodes[24].getTerm())
 		})
 	}
 }

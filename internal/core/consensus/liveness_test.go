@@ -52,9 +52,12 @@ func TestDeadLeadersCostNoMessagesOnceTheyAreSkipped(t *testing.T) {
 		c.killNodes(c.nodes[:deadCount]...)
 		c.requireBlocks(20, 5*time.Second)
 		c.messageCount = 0
+		startedAt := c.Now()
 		c.requireBlocks(40, 5*time.Second)
-		t.Logf("%d dead leaders: %d messages per block", deadCount, c.messageCount/40)
-		assert.Less(t, c.messageCount/40, 8*24, "an all-to-all round among 17 members has 408")
+		followingLeaderCount := termsPerBound - deadCount - 1
+		heartbeatCount := followingLeaderCount * 24 * int(c.Now()-startedAt) / int(leaderHeartbeatInterval)
+		t.Logf("%d dead leaders: %d messages per block, without heartbeats", deadCount, (c.messageCount-heartbeatCount)/40)
+		assert.Less(t, (c.messageCount-heartbeatCount)/40, 6*24, "an all-to-all round among 17 members has 408")
 	}
 }
 

@@ -47,6 +47,7 @@ func (m *Monitor) buildSummary(now time.Time, local *Local) *Summary {
 		}
 		summary.Members = append(summary.Members, member)
 	}
+	disambiguateNames(summary.Members)
 	// A node that is cut off knows nothing about its shard.
 	if m.isStalled(now) && m.hasPeers(now) {
 		summary.Conditions = append(summary.Conditions, explainStall(summary))
@@ -215,6 +216,20 @@ func (m *Monitor) describeMember(now time.Time, id peer.ID, committeeOffset time
 		member.Conditions = append(member.Conditions, CodeDuplicateProcess.GetDefinition())
 	}
 	return member
+}
+
+// disambiguateNames adds the node key to each name that several members have. A member chooses its name, so it could otherwise
+// report its own state as another's. A reported name has no space, so it cannot imitate the result.
+func disambiguateNames(members []Member) {
+	counts := map[string]int{}
+	for index := range members {
+		counts[members[index].Name]++
+	}
+	for index := range members {
+		if member := &members[index]; counts[member.Name] > 1 {
+			member.Name = member.Name + " " + member.NodeKey.String()
+		}
+	}
 }
 
 func explainStall(summary *Summary) Condition {

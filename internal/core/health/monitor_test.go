@@ -271,6 +271,18 @@ func TestStallNamesWhyAMemberCannotFinishItsRecovery(t *testing.T) {
 	require.Contains(t, s.follower.getSummary().Conditions[0].Message, "it lacks node-0 (blocks_missing), node-1 (vote_logs_lost)")
 }
 
+func TestMemberCannotReportItsStateUnderTheNameOfAnother(t *testing.T) {
+	s := newTestShard(t)
+	s.members[0].config.Name = "node-2"
+	for _, member := range s.members[:2] {
+		member.isNotVoting, member.local.Conditions = true, []Condition{CodeRecovering.GetDefinition()}
+	}
+	s.advanceTime(2 * stallTimeout)
+	summary := s.follower.getSummary()
+	require.Contains(t, summary.Conditions[0].Message, fmt.Sprintf("it lacks node-2 %s (recovering), node-1 (recovering)", s.members[0].id))
+	require.Equal(t, fmt.Sprint("node-2 ", s.members[2].id), summary.Members[2].Name)
+}
+
 func TestStallWithoutKnownCauseIsReportedWhateverTheBlockTime(t *testing.T) {
 	s := newTestShard(t)
 	s.blockInterval = 24 * time.Hour

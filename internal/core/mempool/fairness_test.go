@@ -197,6 +197,39 @@ func TestGatewayIsIgnoredIfMostMembersFetchABatchThatExecutesNothing(t *testing.
 	require.Zero(t, f.GetWaitingSince(startTime))
 }
 
+// The gateway sends the leader alone a full batch whenever it may, and 24 members fetch it. Over half of its transactions may pay.
+func TestGatewayCausesOneUnpaidUploadAMinute(t *testing.T) {
+	const memberCount, duration = 24, 10 * time.Minute
+	large := make([]*protocol.Transaction, MaxBatchBytes/(protocol.MaxPayloadBytes+1024))
+	for index := range large {
+		payload := slices.Repeat([]byte{byte(index)}, protocol.MaxPayloadBytes)
+		large[index] = protocol.TransactionContent{Kind: protocol.KindSetAccountKeys, Payload: payload}.Sign(senderKey)
+	}
+	for _, paidCount := range []int{0, len(large) + 1} {
+		f, uploadedBytes := newFixture(), 0
+		paid := slices.Repeat([]*protocol.Transaction{validTransfer}, paidCount)
+		batch := &Batch{Transactions: slices.Concat(paid, large)}
+		for now := startTime; now.Sub(startTime) < duration && uploadedBytes < 1<<30; now = now.Add(time.Second) {
+			if f.offenders.IsIgnored(now, peer.ID{1}) {
+				continue
+			}
+			batch.Salt++
+			require.NoError(t, f.Add(now, peer.ID{1}, codec.Encode(batch)))
+			ids := []protocol.Hash{batch.ComputeID()}
+			_, _ = f.Resolve(now, ids) // It starts the signature checks.
+			f.executor.RunAll(now)
+			f.RecordOwnBlock(&protocol.Body{BatchIDs: ids, Transactions: paid})
+			for member := range byte(memberCount) {
+				uploadedBytes += len(f.ServeBatch(now, peer.ID{100 + member}, ids[0]))
+			}
+			f.Consume(now, ids)
+		}
+		const shorterPenaltyCount = 7
+		t.Logf("%d paid transactions per batch: %d MiB", paidCount, uploadedBytes>>20)
+		require.LessOrEqual(t, uploadedBytes, (int(duration/time.Minute)+shorterPenaltyCount)*memberCount*MaxBatchBytes)
+	}
+}
+
 func TestTinyBatchesCostMoreThanTheirTransactions(t *testing.T) {
 	f := newFixture()
 	f.addBatches(t, 1, MaxGatewayBatches, 1)

@@ -21,14 +21,17 @@ func (e *entry) dropExecuted(executed []*protocol.Transaction, visit func(index 
 	return executed
 }
 
-// RecordOwnBlock notes the batches of this validator's executed proposal of which most transactions were skipped.
+// RecordOwnBlock notes the batches of this validator's executed proposal whose bytes are mostly those of skipped transactions.
 func (p *Pool) RecordOwnBlock(body *protocol.Body) {
 	executed := body.Transactions
 	for _, id := range body.BatchIDs {
 		if named := p.entries[id]; named != nil {
-			executedCount := 0
-			executed = named.dropExecuted(executed, func(int) { executedCount++ })
-			named.isMostlySkipped = 2*executedCount < len(named.transactions)
+			var executedBytes, totalBytes int
+			for _, transaction := range named.transactions {
+				totalBytes += len(transaction.Bytes())
+			}
+			executed = named.dropExecuted(executed, func(index int) { executedBytes += len(named.transactions[index].Bytes()) })
+			named.isMostlySkipped = 2*executedBytes < totalBytes
 		}
 	}
 }

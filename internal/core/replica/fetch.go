@@ -44,6 +44,7 @@ type fetcher struct {
 	// Leaders and holders of blocks have separate penalties, since a leader's reply waits behind its proposals.
 	batchSources, listedSources, blockSources *retry.Fetcher
 	batches                                   map[protocol.Hash]*batchFetch
+	endorsedBatches                           map[protocol.Hash]*missingItem
 	blocks                                    map[protocol.Hash]*blockFetch
 	entries                                   entryFetch
 	// blocksAllowedAt is the earliest time of the next request for a block.
@@ -57,14 +58,15 @@ type fetcher struct {
 
 func newFetcher(r *Replica) fetcher {
 	return fetcher{
-		Replica:       r,
-		batchSources:  retry.New(r.config.Random, 1),
-		listedSources: retry.New(r.config.Random, blockFetchFanout),
-		blockSources:  retry.New(r.config.Random, blockFetchFanout),
-		batches:       map[protocol.Hash]*batchFetch{},
-		blocks:        map[protocol.Hash]*blockFetch{},
-		replyBudgets:  map[peer.ID]*rate.Limiter{},
-		sharedBudget:  rate.NewLimiter(replyBytesPerSecond-reservedBytesPerSecond, replyBurstBytes),
+		Replica:         r,
+		batchSources:    retry.New(r.config.Random, 1),
+		listedSources:   retry.New(r.config.Random, blockFetchFanout),
+		blockSources:    retry.New(r.config.Random, blockFetchFanout),
+		batches:         map[protocol.Hash]*batchFetch{},
+		endorsedBatches: map[protocol.Hash]*missingItem{},
+		blocks:          map[protocol.Hash]*blockFetch{},
+		replyBudgets:    map[peer.ID]*rate.Limiter{},
+		sharedBudget:    rate.NewLimiter(replyBytesPerSecond-reservedBytesPerSecond, replyBurstBytes),
 	}
 }
 
@@ -104,7 +106,8 @@ func (f *fetcher) handle(now time.Time, from peer.ID, payload []byte) error {
 	case FetchBatchRequest:
 		f.serveBatches(now, from, message.BatchIDs)
 	case FetchBatchReply:
-		return f.pool.AddFetched(now, from, message.Batch, func(id protocol.Hash) bool { return f.batches[id] != nil })
+		isRequired := func(id protocol.Hash) bool { return f.batches[id] != nil || f.endorsedBatches[id] != nil }
+		return f.pool.AddFetched(now, from, message.Batch, isRequired)
 	case FetchEntryRequest:
 		return f.serveEntries(now, from, message.Ranges)
 	case FetchBlockRequest:
@@ -120,6 +123,7 @@ func (f *fetcher) tick(now time.Time) {
 	f.importOrphans()
 	f.applyMirroredHistory(now)
 	maps.DeleteFunc(f.batches, func(_ protocol.Hash, state *batchFetch) bool { return state.isObsolete(now) })
+	maps.DeleteFunc(f.endorsedBatches, func(_ protocol.Hash, state *missingItem) bool { return state.isObsolete(now) })
 	maps.DeleteFunc(f.blocks, func(_ protocol.Hash, state *blockFetch) bool { return state.isObsolete(now) })
 	maps.DeleteFunc(f.replyBudgets, func(_ peer.ID, budget *rate.Limiter) bool { return budget.TokensAt(now) >= float64(budget.Burst()) })
 }

@@ -6,12 +6,13 @@ import (
 
 	"github.com/nalora/nalora/internal/core/mempool"
 	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/core/retry"
 	"github.com/nalora/nalora/protocol"
 )
 
 type batchFetch struct {
 	missingItem
-	leader peer.ID // The leader whose proposal names the batch, or zero if it is only endorsed.
+	leader peer.ID // The leader whose proposal names the batch.
 }
 
 // requireBatches requests the batches from leader when due, and returns the time of the next attempt. It awaits at most
@@ -46,13 +47,13 @@ func (f *fetcher) requireEndorsedBatches(now time.Time) (retryAt time.Time) {
 	var holders []peer.ID
 	dueIDs := map[peer.ID][]protocol.Hash{}
 	for _, listed := range f.pool.ListMissingEndorsed() {
-		state := f.batches[listed.ID]
+		state := f.endorsedBatches[listed.ID]
 		if state == nil {
-			state = &batchFetch{missingItem: newMissingItem(now)}
-			f.batches[listed.ID] = state
-		}
-		if state.leader != (peer.ID{}) {
-			continue
+			state = new(newMissingItem(now))
+			f.endorsedBatches[listed.ID] = state
+			if f.batches[listed.ID] != nil { // An honest leader's response saves a second download. A faulty one's may never come.
+				state.Postpone(now.Add(retry.MinTimeout))
+			}
 		}
 		var preferred peer.ID
 		if len(holders) > 0 && slices.Contains(listed.Members, holders[0]) {

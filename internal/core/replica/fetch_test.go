@@ -93,3 +93,20 @@ func TestEightFloodersLeaveAGigabitLinkFreeAndAnotherPeerItsOwnRate(t *testing.T
 	require.Less(t, floodBytes/measuredSeconds, linkBytesPerSecond*4/5)
 	require.Equal(t, measuredSeconds*stepsPerSecond/10*len(payload), honestBytes)
 }
+
+// The leaders name the batch in their proposals in turn, and never serve it.
+func TestFaultyLeadersDoNotDelayTheFetchOfAnEndorsedBatch(t *testing.T) {
+	f, mailbox, now := newTestFetcher()
+	id, holder := protocol.Hash{7}, peer.ID{20}
+	f.pool = mempool.New(mempool.Config{})
+	f.pool.ApplyWaitingList(now, holder, mempool.WaitingList{Batches: []mempool.BatchReference{{Gateway: peer.ID{30}, ID: id}}}, 1, 2)
+	f.pool.Tick(now)
+	require.Len(t, f.pool.ListMissingEndorsed(), 1)
+	for step := range byte(retry.MinTimeout/(10*time.Millisecond) + 1) {
+		stepAt := now.Add(time.Duration(step) * 10 * time.Millisecond)
+		f.requireBatches(stepAt, peer.ID{1 + step/4}, []protocol.Hash{id})
+		f.requireEndorsedBatches(stepAt)
+		isHolderAsked := slices.ContainsFunc(mailbox.TakeAll(), func(sent peertest.Message) bool { return sent.To == holder })
+		require.Equal(t, stepAt.Sub(now) == retry.MinTimeout, isHolderAsked, "after %s", stepAt.Sub(now))
+	}
+}

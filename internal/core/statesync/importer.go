@@ -125,9 +125,12 @@ func (s *Syncer) startVerification(run *queuedRun) {
 	if run.verification != nil && run.verification.document == document {
 		return
 	}
-	started := &runVerification{document: document}
+	// A source that repeats stored blocks could otherwise keep the queue busy, and no other source would be asked meanwhile.
+	newCount := run.getLastHeight() - min(run.getLastHeight(), s.getNextHeight()) + 1
+	run.Blocks = run.Blocks[uint64(len(run.Blocks))-min(uint64(len(run.Blocks)), newCount):]
+	started, verified := &runVerification{document: document}, run.Run
 	run.verification = started
-	s.config.Executor.Go(func() { started.blocks, started.err = run.Verify(s.network, document) }, func(now time.Time) {
+	s.config.Executor.Go(func() { started.blocks, started.err = verified.Verify(s.network, document) }, func(now time.Time) {
 		if started.isDone = true; started.isAwaited {
 			s.finishVerification(now, run)
 		}

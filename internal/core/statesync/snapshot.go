@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -50,8 +51,10 @@ type snapshotDownload struct {
 	// timeoutCount counts those whose source was late.
 	attemptCount, timeoutCount int
 
-	source           peer.ID
-	alternates       []peer.ID // The other sources that have not refused or failed, in the order of their turns.
+	source     peer.ID
+	alternates []peer.ID // The other sources that have not refused or failed, in the order of their turns.
+	// manifestSource has chosen the chunks, or is zero. The valid chunks of other sources need not fit them.
+	manifestSource   peer.ID
 	restore          *chain.Restore
 	hasVerifiedParts bool
 	startedAt        time.Time
@@ -171,7 +174,7 @@ func (s *Syncer) applyDiskBudget(now time.Time) {
 }
 
 func (d *snapshotDownload) clearAttempt() {
-	d.state, d.restore, d.hasVerifiedParts, d.certifiedHeight = snapshotIdle, nil, false, 0
+	d.state, d.restore, d.hasVerifiedParts, d.certifiedHeight, d.manifestSource = snapshotIdle, nil, false, 0, peer.ID{}
 }
 
 func (s *Syncer) requestParts(now time.Time) {
@@ -217,6 +220,9 @@ func (s *Syncer) handleParts(received *response) {
 	if d.state, d.allowance = snapshotStoring, min(d.deadline.Sub(receivedAt), maxAllowance); received.silence > retry.MaxTimeout {
 		d.allowance = maxAllowance // Another source was no faster.
 	}
+	if !d.restore.GetNextRequest().IsInterchangeable() {
+		d.manifestSource = from
+	}
 	d.restore.AddParts(received.body, func(now time.Time, isFinished bool, err error) {
 		if err == nil {
 			s.measureLink(now, received)
@@ -226,7 +232,9 @@ func (s *Syncer) handleParts(received *response) {
 			d.source = from
 			s.endSnapshot(now, err)
 		case err != nil:
-			s.failSource(now, &d.requester, from, err)
+			if from == d.manifestSource {
+				s.failSource(now, &d.requester, from, err)
+			}
 			s.awaitParts(now)
 			s.removeSnapshotSource(now, from, err)
 		default:
@@ -249,7 +257,8 @@ func (d *snapshotDownload) recordResponse(from peer.ID, responseTime time.Durati
 	d.source, d.hasVerifiedParts, d.needsComparison = from, true, responseTime > slowFactor*d.fastestResponse
 }
 
-// removeSnapshotSource asks removed no more in this attempt, which ends if no other source can continue it.
+// removeSnapshotSource asks removed no more in this attempt, which ends if no other source can continue it. The penalty then
+// goes to the source of the manifest.
 func (s *Syncer) removeSnapshotSource(now time.Time, removed peer.ID, cause error) {
 	d := &s.snapshot
 	switch {
@@ -258,6 +267,7 @@ func (s *Syncer) removeSnapshotSource(now time.Time, removed peer.ID, cause erro
 	case d.canAskAlternate():
 		d.source, d.alternates, d.resendAt = d.alternates[0], d.alternates[1:], now
 	default:
+		d.source = cmp.Or(d.manifestSource, d.source)
 		s.abortSnapshot(now, cause)
 	}
 }

@@ -133,3 +133,26 @@ func TestFaultyAlternateDoesNotEndASnapshot(t *testing.T) {
 		})
 	}
 }
+
+// A source chooses the chunks of its manifest, so it can make every honest response invalid. It then refuses to continue.
+func TestManifestThatFitsNoOtherSourcePenalizesOnlyItsSender(t *testing.T) {
+	r := startSnapshotRun(t)
+	download := &r.joiner.snapshot
+	faulty, firstRestore := download.source, download.restore
+	r.filterMessage = func(message *peertest.Message, header Envelope) bool {
+		switch {
+		case download.restore != firstRestore || !r.isPartResponse(message, header):
+		case message.From == faulty:
+			header.Kind = KindRefusal
+			message.Payload = header.EncodeMessage(nil)
+		default:
+			message.Payload = header.EncodeMessage(&chain.PartList{{0}})
+		}
+		return true
+	}
+	r.runUntil(time.Second, func() bool { return download.restore != firstRestore })
+	for _, source := range listIDs(r.sources...) {
+		require.Equal(t, source == faulty, download.IsIgnored(r.now, source))
+	}
+	r.waitForTip(r.joiner, time.Second)
+}

@@ -11,7 +11,7 @@ import (
 
 // Faults can combine to destroy every copy of a notarized block that no node's state includes: some of its holders lose their disks, and
 // a bit flips in that record on the others. The block is or may be final, so no protocol may continue, and the promise's download
-// time is unbounded.
+// time is unbounded. That shard then counts as stalled. The run continues, and every other check applies.
 
 // recordHeaderBytes is the length and checksum that precede a stored block.
 const recordHeaderBytes = 8
@@ -92,3 +92,13 @@ func (s *shard) hasHaltedAtDestroyedBlock() bool {
 		})
 	})
 }
+
+func (s *shard) detectDestroyedBlock() {
+	if !s.isHalted() && s.hasHaltedAtDestroyedBlock() {
+		s.countEvent("shard halted at a destroyed block")
+		s.progress.blockedHeight = len(s.history) + 1
+	}
+}
+
+// isHalted reports whether the shard has finalized nothing since a destroyed block was detected.
+func (s *shard) isHalted() bool { return len(s.history) < s.progress.blockedHeight }

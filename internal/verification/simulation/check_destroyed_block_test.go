@@ -86,3 +86,37 @@ func TestShardResumesFromTheLastCopyOfANotarizedBlock(t *testing.T) {
 		assert.NotContains(t, h.listConditionCodes(), health.CodeBlocksMissing)
 	}
 }
+
+func TestRunChecksTheOtherShardsAfterADestroyedBlock(t *testing.T) {
+	for _, isOtherShardFaulty := range []bool{false, true} {
+		p := drawPlan(behaviorTestSeed)
+		p.selectBehavior("late_credits")
+		p.shards[1] = p.shards[0]
+		clear(p.shards[0].behaviors)
+		p.checkpointBlocks, p.epochDuration, p.meanBatchGap = 1<<20, 24*time.Hour, 200*time.Millisecond
+		w := newWorld(p, nil)
+		halted, other := w.shards[0], w.shards[1]
+		w.RunAt(2*time.Second, func() {
+			hosts := slices.Concat(halted.validators, halted.gateways)
+			halted.votedBlocks[len(halted.votedBlocks)-5].damageCopies(hosts)
+			for _, h := range hosts {
+				h.restartProcess(100 * time.Millisecond)
+			}
+		})
+		w.network.addRule(time.Hour, func(from, to *host) time.Duration { // The checker is not told of this fault.
+			if isOtherShardFaulty && halted.isHalted() && from.isGateway() && to.shard == other {
+				return dropMessage
+			}
+			return 0
+		})
+		w.runScenario()
+		require.True(t, halted.isHalted())
+		if isOtherShardFaulty {
+			require.NotNil(t, w.violation)
+			require.Equal(t, TagLiveness, w.violation.Tag)
+		} else {
+			require.Nil(t, w.violation)
+			require.GreaterOrEqual(t, other.progress.committedAt, p.faultPeriod)
+		}
+	}
+}

@@ -96,6 +96,7 @@ func (s *shard) applyReceipts(result *ledger.Result) {
 		}
 	}
 	s.wallet.balances = append(s.wallet.balances, balances[s.accounts[0].address])
+	s.wallet.finalizedAt = append(s.wallet.finalizedAt, s.Now())
 	s.checkAcknowledgements(result.Version)
 	s.forgetKeys()
 	s.advancePayers()

@@ -9,13 +9,20 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// checksPerRead is the mean number of check intervals between two reads of a wallet.
-const checksPerRead = 12
+const (
+	// checksPerRead is the mean number of check intervals between two reads of a wallet.
+	checksPerRead = 12
+	// shortMaxAge lets half of the reads find old headers within a run of a few seconds.
+	shortMaxAge = time.Second
+	// maxHeaderLead is how far a header may be ahead of the wallet's clock.
+	maxHeaderLead = 3 * time.Second
+)
 
 // wallet is a light client that watches the shard's first account through any node, however far behind.
 type wallet struct {
-	checkpoint lightclient.Checkpoint
-	balances   []uint64 // According to the model; height 1 is at index 0.
+	checkpoint  lightclient.Checkpoint
+	balances    []uint64        // According to the model; height 1 is at index 0.
+	finalizedAt []time.Duration // Likewise, in real time.
 }
 
 func (s *shard) checkLightClient() {
@@ -42,16 +49,38 @@ func (s *shard) checkLightClient() {
 		return
 	}
 	s.checkAlteredProof(view, stored)
-	balance, err := s.verifyAccountView(view)
+	maxAge := drawElement(s.random, shortMaxAge, lightclient.DefaultMaxHeaderAge)
+	now := s.gateways[0].getTime()
+	balance, err := lightclient.VerifyBalance(&view, s.accounts[0].address, checkpoint, now, maxAge)
 	if tip.Header.Height < checkpoint.Height {
 		s.checkFact(TagLightClient, err != nil, "the wallet goes back from height %d to %d", checkpoint.Height, tip.Header.Height)
 		return
+	}
+	stale, isStale := errors.AsType[*lightclient.StaleError](err)
+	if s.checkBalanceAge(&tip.Header, isStale, now, maxAge); isStale {
+		s.countEvent("stale balance")
+		balance, err = stale.Balance, nil
 	}
 	expected := s.wallet.balances[tip.Header.Height-1]
 	s.checkFact(TagLightClient, err == nil && balance.Account.Balance == expected,
 		"the wallet reads %+v from %s with error %v, expected the balance %d", balance, server, err, expected)
 	checkpoint.Height = tip.Header.Height
 	checkpoint.HeaderHash = protocol.HashValue(&tip.Header)
+}
+
+// checkBalanceAge checks the wallet's verdict on header, at the time now of its clock. The last two checks use real time only, so they
+// also fail if block time is wrong.
+func (s *shard) checkBalanceAge(header *protocol.Header, isStale bool, now time.Time, maxAge time.Duration) {
+	age, finalizedAt := now.Sub(header.Time.Time()), s.wallet.finalizedAt[header.Height-1]
+	s.checkFact(TagLightClient, isStale == (age > maxAge || age < -maxHeaderLead),
+		"the wallet reads a header of age %s with stale=%t, and permits %s", age, isStale, maxAge)
+	if !isStale {
+		s.checkFact(TagLightClient, s.Now()-finalizedAt <= maxAge+s.plan.maxClockSkew+protocol.MaxClockDrift,
+			"the wallet accepts a balance that was final at %s, and permits an age of %s", finalizedAt, maxAge)
+	} else if maxAge == lightclient.DefaultMaxHeaderAge && header.Height == uint64(len(s.history)) {
+		s.checkFact(TagLightClient, !s.hasExceeded(s.computeBound(), 0),
+			"the wallet refuses the newest block at the age %s, although shard %d has a connected quorum", age, s.id)
+	}
 }
 
 // fetchAccountView moves the wallet to the epoch of the server's tip, and returns the server's proof.
@@ -78,10 +107,6 @@ func (s *shard) fetchAccountView(stored *chain.Chain) (view protocol.AccountView
 	return view, err
 }
 
-func (s *shard) verifyAccountView(view protocol.AccountView) (*lightclient.Balance, error) {
-	return lightclient.VerifyBalance(&view, s.accounts[0].address, &s.wallet.checkpoint, view.Header.Header.Time.Time(), time.Hour)
-}
-
 // checkAlteredProof alters a true proof in one way, which the wallet must notice.
 func (s *shard) checkAlteredProof(view protocol.AccountView, stored *chain.Chain) {
 	checkpoint := &s.wallet.checkpoint
@@ -104,6 +129,7 @@ func (s *shard) checkAlteredProof(view protocol.AccountView, stored *chain.Chain
 		checkpoint.HeaderHash[0]++
 		defer func() { checkpoint.HeaderHash[0]-- }()
 	}
-	_, err := s.verifyAccountView(view)
+	// At the header's own time, its age cannot be the reason for the refusal.
+	_, err := lightclient.VerifyBalance(&view, s.accounts[0].address, checkpoint, view.Header.Header.Time.Time(), time.Hour)
 	s.checkFact(TagLightClient, err != nil, "the wallet accepts %s", alteration)
 }

@@ -21,7 +21,9 @@ type progressState struct {
 	isolatedUntil time.Duration
 	// targetHeight is what every node must reach: that of the newest block with a receipt or from the fault period.
 	targetHeight uint64
-	waits        []*transferWait
+	// blockedHeight is the height after the tip when a destroyed block was last detected, or zero.
+	blockedHeight int
+	waits         []*transferWait
 }
 
 // transferWait is a valid transaction that a client has given to an honest gateway of the shard, until it is final.
@@ -102,7 +104,7 @@ func (s *shard) canCertify(since time.Duration) bool {
 		h := s.hostsByID[id][0]
 		return h.isHealthy() && h.process.replica.Chain().GetCommitted().Committee.Document.Epoch == committee.Document.Epoch
 	}
-	return s.isOnline(committee, since) && (slices.ContainsFunc(committee.Directory.NodeKeys, knowsEpoch) ||
+	return !s.isHalted() && s.isOnline(committee, since) && (slices.ContainsFunc(committee.Directory.NodeKeys, knowsEpoch) ||
 		s.isOnline(s.committees[max(0, len(s.committees)-2)], since))
 }
 
@@ -137,17 +139,21 @@ func (s *shard) needsToFollow(h *host) bool {
 // findUnconverged describes something that is still to happen after the faults, or returns an empty reason.
 func (w *world) findUnconverged() (tag Tag, reason string) {
 	isUnresolved := func(wait *transferWait) bool { return !wait.request.isResolved }
-	for _, s := range w.shards {
+	runningShards := slices.DeleteFunc(slices.Clone(w.shards), (*shard).isHalted)
+	for _, s := range runningShards {
 		if slices.ContainsFunc(s.progress.waits, isUnresolved) || s.progress.committedAt < w.plan.faultPeriod {
 			return TagLiveness, fmt.Sprintf("shard %d has %d waiting transactions, and its last block is from %s",
 				s.id, len(s.progress.waits), s.progress.committedAt)
 		}
 	}
-	if unsettled := w.ledger.unsettled; len(unsettled) > 0 {
+	needsHaltedShard := func(submitted *submission) bool {
+		return w.shards[submitted.Sender.Shard].isHalted() || (submitted.isDebited && w.shards[submitted.Recipient.Shard].isHalted())
+	}
+	if unsettled := slices.DeleteFunc(slices.Clone(w.ledger.unsettled), needsHaltedShard); len(unsettled) > 0 {
 		return TagExactlyOnce, fmt.Sprintf("%d transactions are not final; the oldest goes from shard %d to shard %d and has debited=%t",
 			len(unsettled), unsettled[0].Sender.Shard, unsettled[0].Recipient.Shard, unsettled[0].isDebited)
 	}
-	for _, s := range w.shards {
+	for _, s := range runningShards {
 		tag, reason = s.findLaggingNode()
 		if reason != "" {
 			return tag, reason
@@ -157,9 +163,10 @@ func (w *world) findUnconverged() (tag Tag, reason string) {
 }
 
 func (s *shard) findLaggingNode() (tag Tag, reason string) {
-	hasBacklog := func(channel protocol.Channel) bool { return channel.Acknowledged < channel.Outbox.Size }
-	if slices.ContainsFunc(s.getFinalizedVersion().Channels, hasBacklog) {
-		return TagExactlyOnce, fmt.Sprintf("shard %d has unacknowledged outbox entries", s.id)
+	for destination, channel := range s.getFinalizedVersion().Channels {
+		if channel.Acknowledged < channel.Outbox.Size && !s.shards[destination].isHalted() {
+			return TagExactlyOnce, fmt.Sprintf("shard %d has unacknowledged outbox entries", s.id)
+		}
 	}
 	if len(s.turnover.joining) > 0 && !s.turnover.isRemoving {
 		return TagLiveness, fmt.Sprintf("shard %d has not registered %v", s.id, s.turnover.joining)

@@ -10,7 +10,7 @@ import (
 	"github.com/nalora/nalora/internal/verification/byzantine"
 )
 
-// Eight of ten leaders hide the credits of an idle shard, at the longest promised round trip. They are mostly the relayers too.
+// Eight of twelve leaders hide the credits of an idle shard, at the longest promised round trip. They are mostly the relayers too.
 func TestCensoringRelayersAndLeadersTogetherKeepTheBound(t *testing.T) {
 	t.Parallel()
 	const censorCount, memberCount = 8, 25

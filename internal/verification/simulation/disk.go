@@ -36,6 +36,8 @@ type disk struct {
 	operationsUntilCrash int // Zero unless a fault has set it.
 
 	wasFull, wasDamaged bool
+	// flipCount counts the flipped bits, and stopCount the processes that have stopped at an unreadable state.
+	flipCount, stopCount int
 	// isIntact is false from the loss of synced data until the validator has recovered.
 	isIntact          bool
 	needsRestoredFlag bool
@@ -208,5 +210,6 @@ func (h *host) flipBit(path string, offset int) {
 	h.shard.logEvent("%s flips byte %d of %d in %s", h, offset, len(content), path)
 	h.shard.recordBlockDamage(content, offset)
 	h.disk.wasDamaged = true
+	h.disk.flipCount++
 	writeSynced(h.disk.memory, path, offset, []byte{content[offset] ^ 1})
 }

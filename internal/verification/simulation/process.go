@@ -57,13 +57,20 @@ func (p *process) runOnLoop(callback func(now time.Time)) {
 	}
 }
 
-// restartIfStateIsUnreadable must be deferred. It does what a service manager does after a node has stopped at a damaged checkpoint.
+// restartIfStateIsUnreadable must be deferred. A node opens again after it has stopped at a damaged checkpoint. That must repair the
+// damage, so each flipped bit permits one stop. A stop extends no liveness bound.
 func (p *process) restartIfStateIsUnreadable() {
 	failure := recover()
 	if err, _ := failure.(error); errors.Is(err, ledger.ErrUnreadableState) {
-		if p.host.shard.logEvent("%s: %v", p.host, err); !p.isDead {
-			p.host.shard.checkFact(TagRuntime, p.host.disk.wasDamaged, "%s stops although its disk is not damaged: %v", p.host, err)
-			p.host.restartProcess(checkInterval)
+		if h, s := p.host, p.host.shard; !p.isDead {
+			s.logEvent("%s: %v", h, err)
+			s.countEvent("stop at an unreadable state")
+			h.disk.stopCount++
+			s.checkFact(TagRuntime, h.disk.stopCount <= h.disk.flipCount,
+				"%s has stopped %d times after %d flipped bits: %v", h, h.disk.stopCount, h.disk.flipCount, err)
+			healthySince := h.healthySince
+			h.restartProcess(0)
+			s.RunAt(h.restartAt, func() { h.healthySince = healthySince })
 		}
 	} else if failure != nil {
 		panic(failure)

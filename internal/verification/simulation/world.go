@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/ledger"
@@ -152,13 +151,10 @@ func (w *world) runScenario() {
 		s.startLoad()
 		s.startFaults()
 	}
-	hasConverged := true
 	for w.violation == nil {
 		w.RunUntil(checkInterval, func() bool { return w.violation != nil })
-		if slices.ContainsFunc(w.shards, (*shard).hasHaltedAtDestroyedBlock) {
-			w.countEvent("run ended at a destroyed block")
-			hasConverged = false
-			break
+		for _, s := range w.shards {
+			s.detectDestroyedBlock()
 		}
 		for _, s := range w.shards {
 			s.advanceTurnover()
@@ -180,7 +176,7 @@ func (w *world) runScenario() {
 	}
 	for _, s := range w.shards {
 		s.checkVoteHistory()
-		if hasConverged {
+		if !s.isHalted() {
 			s.checkFinalBalances()
 		}
 	}
