@@ -15,7 +15,7 @@ func TestPausedMembersAreNamedAndPermitNoOtherPause(t *testing.T) {
 	const configPath = "net/validator-0-0/config.toml"
 	user := newTerminal(t)
 	network := user.startDevnet("--shards", "1", "--gateways", "1")
-	t.Cleanup(func() { user.signalNodes(network, syscall.SIGCONT, "validator-0-2", "validator-0-3") })
+	defer user.signalNodes(network, syscall.SIGCONT, "validator-0-2", "validator-0-3") // The devnet stops before cleanup functions run.
 	waitForAllVotes := func() {
 		user.waitForStatus(configPath, "all members vote", func(status validator.Status) bool {
 			return status.OnlineStake == status.TotalStake && status.CanPause
