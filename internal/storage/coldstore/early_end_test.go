@@ -1,6 +1,8 @@
 package coldstore
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -19,6 +21,19 @@ func (f *fixture) runAtBudget() {
 func (f *fixture) requireLinkedBlocks() {
 	for _, heights := range f.archive.receipts.segments {
 		require.Equal(f.t, RequiredCopies, f.archive.blocks.findListing(heights).getCopies().countCopies(), "%v", heights)
+	}
+}
+
+func (f *fixture) requireKeysFromEveryPoint() {
+	_, covered := f.archive.receipts.listSegments(0)
+	for _, result := range f.Reference.Results[1:covered.End] {
+		debit := &result.Receipts[0]
+		for point := range debit.GetKeyNumber() {
+			entry, err := f.archive.NewReader(f.t.Context(), f.Chain, tipHeight).FindByKey(debit.Account, debit.PaymentKey, point)
+			require.NoError(f.t, err)
+			require.NotNil(f.t, entry)
+			f.archive.searches.hitHeights.Purge()
+		}
 	}
 }
 
@@ -66,15 +81,44 @@ func TestEarlyEndsWithinArchivedSegmentsHideNoReceipt(t *testing.T) {
 			if segments, _ := f.archive.receipts.listSegments(23); hasOtherGateway {
 				require.Equal(t, []segment{{Begin: 1, End: 12}, {Begin: 12, End: 23}}, segments)
 			}
-			for _, result := range f.Reference.Results[1:tipHeight] {
-				debit := &result.Receipts[0]
-				for point := range debit.GetKeyNumber() {
-					entry, err := f.archive.NewReader(t.Context(), f.Chain, tipHeight).FindByKey(debit.Account, debit.PaymentKey, point)
-					require.NoError(t, err)
-					require.NotNil(t, entry)
-					f.archive.searches.hitHeights.Purge()
-				}
+			f.requireKeysFromEveryPoint()
+		})
+	}
+}
+
+func TestNodesWithRandomLagsAndBudgetsArchiveEverything(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			f, _, _ := newDirectoryFixture(t)
+			random, nodes := rand.New(rand.NewPCG(seed, 0)), make([]*fixture, 3)
+			for index := range nodes {
+				nodes[index] = f.startNode(f.Reference, 2, f.archive.config)
+				nodes[index].archiver.config.SegmentSpan = 10 * time.Second
 			}
+			nodes[0].archiver.series = nodes[0].archiver.series[:1] // A validator.
+			for range 60 {
+				node, isReached := nodes[random.IntN(len(nodes))], random.IntN(2) == 0
+				if height := node.GetHeight() + random.Uint64N(4); height > node.GetHeight() && height <= tipHeight {
+					node.AdvanceTo(height)
+				}
+				node.archiver.config.IsBudgetReached = func() bool { return isReached }
+				_, err := node.archiver.series[random.IntN(len(node.archiver.series))].runStep(node.Now)
+				require.NoError(t, err)
+				node.RunJobs()
+			}
+			for _, node := range []*fixture{nodes[1], nodes[2], f} {
+				if node.GetHeight() < tipHeight {
+					node.AdvanceToTip()
+				}
+				node.runAtBudget()
+				require.EqualValues(t, tipHeight, node.archive.GetReleasedHeight())
+			}
+			f.requireLinkedBlocks()
+			for _, gateway := range []*fixture{nodes[1], nodes[2], f} {
+				gateway.requireArchivedHistory()
+				gateway.requireUnknownID()
+			}
+			f.requireKeysFromEveryPoint()
 		})
 	}
 }

@@ -209,7 +209,11 @@ func (s *series) releaseNext(now time.Time) (hasProgressed bool, err error) {
 		return s.releaseHole(now, height)
 	}
 	listed, isFound := s.findSegment(height)
-	if !isFound || listed.copies.countCopies() < RequiredCopies || !s.isOutsideWindow(listed.End) {
+	end := listed.End
+	if s.isBudgetReached() { // The tip stays, and no block may follow it.
+		end = min(end, source.GetCommitted().Header.Height)
+	}
+	if !isFound || end <= height || listed.copies.countCopies() < RequiredCopies || !s.isOutsideWindow(end) {
 		return false, nil
 	}
 	if source.FindStoredHeight(height) < listed.End {
@@ -222,7 +226,7 @@ func (s *series) releaseNext(now time.Time) (hasProgressed bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	s.releasedHeight.Store(listed.End)
+	s.releasedHeight.Store(end)
 	if s.publishRelease(); s.catalog == s.archive.receipts && source.IsHistoryComplete() {
 		s.archive.isReplayNeeded.Store(false)
 	}
