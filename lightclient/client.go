@@ -135,8 +135,8 @@ func Query[T any](
 	return runWithQueryTimeout(ctx, state, func(ctx context.Context) (T, error) { return runQuery(ctx, state, sendRequest) })
 }
 
-// runWithQueryTimeout calls query with Config.QueryTimeout. It repeats a query that has failed after a slow catch-up, for as long as
-// that catch-up advances: the query's time went into work that the next one need not repeat.
+// runWithQueryTimeout calls query with Config.QueryTimeout. It repeats a query that has failed after a slow catch-up, or because an
+// epoch has ended during it, for as long as the catch-up advances: the query's time went into work that the next one need not repeat.
 func runWithQueryTimeout[T any](ctx context.Context, s *shardState, query func(context.Context) (T, error)) (T, error) {
 	for round := 1; ; round++ {
 		startedAt, stepCount := time.Now(), s.catchUpStepCount.Load()
@@ -144,8 +144,9 @@ func runWithQueryTimeout[T any](ctx context.Context, s *shardState, query func(c
 		result, err := query(queryCtx)
 		cancel()
 		_, isLocal := errors.AsType[*StoreError](err)
+		isRepeatable := time.Since(startedAt) >= witnessTimeout || errors.Is(err, ErrRetired)
 		if err == nil || isLocal || ctx.Err() != nil || s.checkHalted() != nil || round == maxQueryRounds ||
-			time.Since(startedAt) < witnessTimeout || s.catchUpStepCount.Load() == stepCount {
+			!isRepeatable || s.catchUpStepCount.Load() == stepCount {
 			return result, err
 		}
 	}

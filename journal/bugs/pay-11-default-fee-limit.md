@@ -19,3 +19,5 @@ The reproducer was adapted to block only submissions, because a proxy now signs 
 
 **An unchanged fee after an outage.** A client whose last fee was of an earlier epoch signed the limit 0 if an outage outlasted the epoch of its call. It now accepts the fee if that equals the last one that it knew
 (`TestUnchangedFeeIsTheDefaultLimitAfterAnOutage`). Gateways prove only the current fee, so it also accepts one that fell before the call and returned to exactly that value during it.
+
+**The adapted reproducer** pauses the validators for the signing, then kills them with the gateways, and restarts the gateways an epoch later. Its check is unchanged.

@@ -11,3 +11,5 @@
 **Cost.** `submitPayment` can return `expired`, after which the caller must stop repeating. It is not final, because the key stays usable, so the reproducer's loop was adapted to end at it.
 
 **Test.** "the cancellation of an expired payment costs at most its maxFee" in `web/test/package.js`.
+
+The adapted reproducer also checks the payer's balance.

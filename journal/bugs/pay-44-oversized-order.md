@@ -9,3 +9,5 @@
 **Cost.** Thresholds that add up to more than 41 still cannot redeem by an order. The account must lower its threshold first.
 
 **Test.** `TestRedemptionOrderWithoutRoomIsRefusedBeforeSigning` in `internal/cli`.
+
+The reproducer was adapted to accept a refusal by `order propose` that names the approvals, as its report does. A later failure is still the fault.

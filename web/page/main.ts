@@ -18,6 +18,8 @@ import { formatError } from "./text.js";
 import { startWalletList } from "./wallets.js";
 
 const refreshIntervalMs = 2000;
+/** In a stall each refresh asks every gateway of the shard. */
+const stalledRefreshIntervalMs = 6000;
 const retryDelayMs = 2000;
 
 /** Repeats an operation that needs the network until it succeeds, and shows snapshot meanwhile. */
@@ -97,7 +99,7 @@ async function runWallet(network: PageNetwork, record: KeyRecord, wallet: Wallet
     const delay = new Promise<void>((resolve) => {
       endRefreshDelay = resolve;
       if (!document.hidden) {
-        setTimeout(resolve, refreshIntervalMs);
+        setTimeout(resolve, account.verified?.isStalled ? stalledRefreshIntervalMs : refreshIntervalMs);
       }
     });
     await account.refreshBalance();
