@@ -18,3 +18,6 @@ An independent test of the fix found that a stale balance still dated a request 
 
 **Hedges without a stall proof.** An independent test of the clients found that under a wrong clock, five pending payments kept 40 requests open in a stall. A browser reports no stages, so no attempt ever became overdue.
 There an attempt now counts as sent from its start (`TestPlatformWithoutStagesKeepsOnlyItsOldestAndNewestOverdueAttempt`). The browser script was not run again.
+
+**Requests under a fast clock in a stall.** A lead of 13 requests/s did not reproduce: with three gateways, a pending payment, and a clock 20 minutes or 2 days ahead, the page sent 1.9 and 2.3 a second. Each refresh asks
+every gateway, so the rate grows with their number. In a stall the page now refreshes every 6 s instead of 2 s.

@@ -11,3 +11,5 @@
 **Test.** The tester's script with `listen … ssl http2`, which was its control. No test in the repository runs nginx.
 
 **Left open.** Behind a proxy without HTTP/2, a payout's error does not name the cause.
+
+**The payout's timeout** now lists each gateway's last error, which names a missing HTTP/2. The reproducer was adapted to take its `listen` options from the guide. Without `http2`, it requires that error.
