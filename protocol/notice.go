@@ -9,6 +9,7 @@ type Notice struct {
 	// RestartOrderHash is only in the first block after a restart ceremony. It appends a restart marker to every outbox: an entry of
 	// amount 0 between the two union accounts, with this hash as its TransactionID.
 	RestartOrderHash *Hash
+	RestartView      uint64 // The view of that order. See Registry.RestartView.
 }
 
 // Code implements codec.Value.
@@ -17,8 +18,9 @@ func (n *Notice) Code(c *codec.Codec) {
 	codec.Optional(c, &n.Evidence, (*Evidence).Code)
 	if n.Ready == nil && n.Evidence == nil {
 		codec.Optional(c, &n.RestartOrderHash, (*Hash).Code)
+		c.Varint(&n.RestartView)
 	}
-	if (n.Ready != nil && n.Evidence != nil) || *n == (Notice{}) {
+	if (n.Ready != nil && n.Evidence != nil) || (n.Ready == nil && n.Evidence == nil && n.RestartOrderHash == nil) {
 		c.Failf("notice must hold exactly one statement")
 	}
 }

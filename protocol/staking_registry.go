@@ -126,11 +126,18 @@ type Registry struct {
 	PendingCurrency Currency
 	// Issued and Redeemed are the totals of this shard's resolutions. Each is at most MaxAmount, and selects version 3 unless it is 0.
 	Issued, Redeemed uint64
+	// RestartView is 0, or the view of the newest restart order that has taken effect, and selects version 4. Every later epoch begins
+	// with that view, so no vote of an abandoned epoch belongs to it. RestartHeight is the height of the order's block.
+	RestartView, RestartHeight uint64
 }
 
 // Code implements codec.Value.
 func (r *Registry) Code(c *codec.Codec) {
-	isExtended, hasTotals := c.TwiceExtensibleTag(tagRegistry, r.isExtended(), r.Issued|r.Redeemed != 0)
+	isExtended, hasTotals := true, true
+	hasRestart := c.OptionalTag(codec.Tag{Domain: tagRegistry.Domain, Version: 4}, r.RestartView != 0)
+	if !hasRestart {
+		isExtended, hasTotals = c.TwiceExtensibleTag(tagRegistry, r.isExtended(), r.Issued|r.Redeemed != 0)
+	}
 	r.DocumentHash.Code(c)
 	r.Parameters.Code(c)
 	r.Union.Code(c)
@@ -150,11 +157,17 @@ func (r *Registry) Code(c *codec.Codec) {
 	}
 	if hasTotals {
 		c.Varint(&r.Issued)
-		if c.Varint(&r.Redeemed); r.Issued|r.Redeemed == 0 {
+		if c.Varint(&r.Redeemed); r.Issued|r.Redeemed == 0 && !hasRestart {
 			c.Failf("registry of version 3 has neither issued nor redeemed")
 		}
 	} else if isExtended != r.isExtended() {
 		c.Failf("registry of version 2 has no currency and no former node key")
+	}
+	if hasRestart {
+		c.Varint(&r.RestartHeight)
+		if c.Varint(&r.RestartView); r.RestartView == 0 {
+			c.Failf("registry of version 4 has no restart view")
+		}
 	}
 }
 

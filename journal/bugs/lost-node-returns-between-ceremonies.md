@@ -37,3 +37,15 @@ The existing comparison of that channel then finds the credit. The position need
 **Cost.** If a third shard has accepted a block that the stalled shard cannot show, the restarting shard waits too. With three shards and a fork in the stalled one, that shard's ceremony may have to go first.
 
 **Test.** `TestLostNodeThatReturnsDuringTheCeremonyCreatesNoMoney`.
+
+## The lost blocks' time is ahead of the order
+
+**Found by** looking for the mistake of [the future slice](future-slice-of-abandoned-epoch.md) elsewhere, and shown in the simulator. With the stalled shard's clocks an hour ahead in the lost blocks, both guards above took them for new ones.
+
+**Fix.** Other shards refuse the stalled shard's slices by their view, until a quorum of it has recovered. Its validators require the outbox proof until they have recovered, or have credited a header from after the order.
+
+**Rejected.** Recognizing the reverted credit by the newest credited header: a validator that takes the returned state as a snapshot has none.
+
+**Cost.** If the stalled shard resumes without a ceremony, a restarted validator of another shard asks again before it accepts that shard's slices, which takes up to a second.
+
+**Test.** `TestLostNodeThatReturnsBetweenTwoCeremoniesCreatesNoMoney` has both cases with the clocks ahead, and they fail without the fix.

@@ -144,6 +144,17 @@ func (c *Codec) TwiceExtensibleTag(tag Tag, needsFirst, needsSecond bool) (hasFi
 	return true, true
 }
 
+// OptionalTag codes tag if the value has that version or a later one, and reports whether it has. The caller codes an earlier tag.
+func (c *Codec) OptionalTag(tag Tag, isNeeded bool) (isPresent bool) {
+	if c.decoding {
+		isNeeded = len(c.buffer) >= 4 && c.buffer[3] >= tag.Version
+	}
+	if isNeeded {
+		c.Tag(tag)
+	}
+	return isNeeded
+}
+
 // Fixed codes len(value) bytes without a length prefix.
 func (c *Codec) Fixed(value []byte) {
 	if !c.decoding {

@@ -73,7 +73,7 @@ func (r *Restore) AddParts(response []byte, done func(now time.Time, isFinished 
 		return err
 	}, func(now time.Time, err error) {
 		if err == nil {
-			err = errors.Join(r.chain.checkNotAbandoned(&r.tip.Certificate), r.checkBlockTime())
+			err = errors.Join(r.chain.checkNotAbandoned(&r.tip.Certificate), r.checkBlockTime(), r.checkRestartHeight())
 		}
 		isFinished := err != nil || r.state != nil
 		if err != nil {
@@ -94,6 +94,19 @@ func (r *Restore) checkBlockTime() error {
 	header, committed := &r.tip.Header, &r.chain.GetCommitted().Header
 	if header.Height > committed.Height && header.Time <= committed.Time {
 		return fmt.Errorf("%w: its time does not follow that of the committed block %d", ledger.ErrInvalidSnapshot, committed.Height)
+	}
+	return nil
+}
+
+// checkRestartHeight refuses a complete snapshot that continues, after a restart ceremony, from below the committed block.
+func (r *Restore) checkRestartHeight() error {
+	if r.state == nil {
+		return nil
+	}
+	restored, committed := r.state.Committed().Registry, r.chain.GetCommitted()
+	if restored.RestartView > committed.Registry.RestartView && restored.RestartHeight < committed.Header.Height {
+		return fmt.Errorf("%w: a restart ceremony has continued after block %d, and has abandoned the committed block %d",
+			ledger.ErrInvalidSnapshot, restored.RestartHeight, committed.Header.Height)
 	}
 	return nil
 }

@@ -62,7 +62,13 @@ func (e *Engine) isRestartVoteOpen() bool {
 
 // isBypassedVote reports whether vote is for a restart order that skips the highest notarized block.
 func (s *epochState) isBypassedVote(vote *protocol.Vote) bool {
-	return ceremony.AbandonsView(vote, s.notarizedView)
+	return s.abandonsView(vote, s.notarizedView)
+}
+
+// abandonsView reports whether vote is for a restart order that skips view. The epoch's first block skips only from firstView on.
+func (s *epochState) abandonsView(vote *protocol.Vote, view uint64) bool {
+	return vote.Kind == protocol.VoteNotarize &&
+		ceremony.AbandonsView(&protocol.Vote{View: vote.View, ParentView: max(vote.ParentView, s.firstView-1)}, view)
 }
 
 // recordBypass takes a reply to the current probe. A member that is active below the order's view has not signed the order, and one
@@ -95,7 +101,7 @@ func (e *Engine) withdrawRestartVote() {
 // another epoch.
 func (e *Engine) AddStoredNotarization(now time.Time, notarization *protocol.Certificate) {
 	e.followTip(now)
-	if vote := &notarization.Vote; e.belongsToEpoch(vote) && vote.View > e.epoch.notarizedView {
+	if vote := &notarization.Vote; e.belongsToEpoch(vote) && vote.View > e.epoch.notarizedView && vote.View >= e.epoch.firstView {
 		e.addCertificate(now, notarization, e.config.Self)
 	}
 }
@@ -201,7 +207,7 @@ func (e *Engine) isSkippedByOwnVote(view uint64) bool {
 
 // isAbandonedView reports whether a certified restart order, or Config.Restart after this validator's signature, skips view.
 func (e *Engine) isAbandonedView(view uint64) bool {
-	if e.isSkippedByOwnVote(view) {
+	if view < e.epoch.firstView || e.isSkippedByOwnVote(view) {
 		return true
 	}
 	if view >= e.epoch.notarizedView {
@@ -209,7 +215,7 @@ func (e *Engine) isAbandonedView(view uint64) bool {
 	}
 	for _, state := range e.epoch.views {
 		notarization := state.certificates[protocol.VoteNotarize]
-		if notarization != nil && ceremony.AbandonsView(&notarization.Vote, view) {
+		if notarization != nil && e.epoch.abandonsView(&notarization.Vote, view) {
 			return true
 		}
 	}

@@ -33,7 +33,7 @@ func (s *epochState) findNullification(view uint64) *protocol.Certificate {
 // listNullifications returns, newest first, the nullifications that cover the views between parentView and view.
 // missingView is the highest of those views that none covers, or zero.
 func (s *epochState) listNullifications(parentView, view uint64) (nullifications []*protocol.Certificate, missingView uint64) {
-	for view-1 > parentView {
+	for view-1 > parentView && view > s.firstView {
 		covering := s.findNullification(view - 1)
 		if covering == nil {
 			return nullifications, view - 1

@@ -24,7 +24,7 @@ func (e *Engine) AddWitnessedFinalization(now time.Time, finalization *protocol.
 func (e *Engine) InspectLaterCertificate(certificate *protocol.Certificate) {
 	epoch, vote := e.epoch, &certificate.Vote
 	if !epoch.isMember() || vote.Network != e.config.NetworkID || vote.Shard != epoch.committee.Document.Shard ||
-		vote.Epoch <= max(epoch.number, e.log.signer.Epoch) {
+		vote.Epoch <= max(epoch.number, e.log.signer.Epoch) || vote.View < epoch.firstView {
 		return
 	}
 	keys, encodedVote := []protocol.PublicKey{epoch.committee.Document.Members[epoch.selfIndex].ConsensusKey}, codec.Encode(vote)

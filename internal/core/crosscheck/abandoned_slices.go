@@ -1,6 +1,7 @@
 package crosscheck
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 // the order's view. If the shard resumes without the order, a quorum of its members revokes the record.
 //
 // The order also reverts the credits of its abandoned transfers, which a lost node of one of its StalledShards may hold. So the
-// slices of such a shard from before the order are refused too, until a quorum of its members shows that it has continued.
+// slices of such a shard are refused too, unless they follow a later ceremony, until a quorum of its members shows that it has continued.
 
 // revocation is the progress of the check whether an order has abandoned any block of one shard.
 type revocation struct {
@@ -50,17 +51,18 @@ func (c *Checker) IsAbandoned(source *protocol.CertifiedHeader) bool {
 	vote := &source.Certificate.Vote
 	return c.matchOrders(vote.Shard, func(record *orderRecord) bool {
 		return (record.precedesRestart(source) && vote.HeaderHash != record.BlockHash) ||
-			(vote.Shard != record.Shard && source.Header.Time < record.IssuedAt)
+			(vote.Shard != record.Shard && vote.View < record.view)
 	})
 }
 
 // isReverted reports whether a recorded restart order skips the view of source.
 func (c *Checker) isReverted(source *protocol.CertifiedHeader) bool {
+	return c.matchOrders(source.Certificate.Vote.Shard, func(record *orderRecord) bool { return record.revertsBlock(source) })
+}
+
+func (r *orderRecord) revertsBlock(source *protocol.CertifiedHeader) bool {
 	vote := &source.Certificate.Vote
-	return c.matchOrders(vote.Shard, func(record *orderRecord) bool {
-		return record.precedesRestart(source) && (vote.Epoch > record.Epoch || vote.View > record.BlockView) &&
-			vote.HeaderHash != record.BlockHash
-	})
+	return r.precedesRestart(source) && (vote.Epoch > r.Epoch || vote.View > r.BlockView) && vote.HeaderHash != r.BlockHash
 }
 
 // isClosingAbandoned reports whether a recorded order reverts the epoch change of closing, which this node's chain has not accepted.
@@ -77,15 +79,22 @@ func (c *Checker) isClosingAbandoned(closing *protocol.CertifiedHeader) bool {
 		})
 }
 
-// ListRestartedShards returns the shards with an order that names this one as stalled, and is newer than blockTime. Such an order
-// may have reverted transfers that the block of that time has credited.
+// ListRestartedShards returns the shards with an order that names this one as stalled, and may have reverted transfers that the
+// block of blockTime has credited.
 func (c *Checker) ListRestartedShards(blockTime protocol.Timestamp) (shards []protocol.ShardID) {
 	for _, record := range c.orders {
-		if record.Shard != c.shard && slices.Contains(record.StalledShards, c.shard) && blockTime < record.IssuedAt && !record.isRevoked() {
+		if record.Shard != c.shard && slices.Contains(record.StalledShards, c.shard) && c.mayHoldRevertedCredit(record, blockTime) {
 			shards = append(shards, record.Shard)
 		}
 	}
 	return shards
+}
+
+// mayHoldRevertedCredit cannot rely on blockTime alone, which can be ahead of the order of record. A credited header from after the
+// order shows a valid inbox. So does this validator's recovery, which needs a block that a quorum has voted for since its start.
+func (c *Checker) mayHoldRevertedCredit(record *orderRecord, blockTime protocol.Timestamp) bool {
+	isProved := getViewPosition(c.credited[record.Shard]).view >= record.view || c.config.IsRecovered()
+	return (blockTime < record.IssuedAt || !isProved) && !record.isRevoked()
 }
 
 // discardSlices drops the buffered slices of a shard that order affects.
@@ -161,12 +170,16 @@ func (c *Checker) revokeBypassedOrders() {
 	}
 }
 
-// serveRevocation responds if this shard has bypassed its own order, or has a final block that is newer than another shard's.
+// serveRevocation responds if this shard has bypassed its own order, or has continued after another shard's.
 func (c *Checker) serveRevocation(requester peer.ID, order *ceremony.Order) {
-	record, blockTime := newOrderRecord(order), c.config.Chain.GetCommitted().Header.Time
+	if !c.isOwnNetwork(order) {
+		return
+	}
+	record := cmp.Or(c.findOrder(protocol.HashValue(&order.Content)), newOrderRecord(order))
+	hasContinued := order.Shard != c.shard && c.config.IsRecovered != nil && c.config.IsRecovered() &&
+		!c.mayHoldRevertedCredit(record, c.config.Chain.GetCommitted().Header.Time)
 	c.runForPeer(requester, func() {
-		if (order.Shard != c.shard && blockTime >= order.IssuedAt) ||
-			(order.Shard == c.shard && record.isBypassedBy(c.readLastHeader(order.Epoch))) {
+		if hasContinued || (order.Shard == c.shard && record.isBypassedBy(c.readLastHeader(order.Epoch))) {
 			c.sendMessage(requester, &message{revokedOrderHash: &record.hash})
 		}
 	}, func() {})

@@ -62,6 +62,8 @@ type Config struct {
 	IsAbandonedVote func(vote *protocol.Vote) bool
 	// GetFinalizedVote returns the epoch and the view of the highest finalization that the engine holds. It is nil on a gateway.
 	GetFinalizedVote func() (epoch, view uint64)
+	// IsRecovered reports whether the engine is in consensus.PhaseRecovered. It is nil on a gateway.
+	IsRecovered func() bool
 	// MayConfirmOrder optionally reports whether this node can speak for its shard in the ceremony of another shard's order.
 	MayConfirmOrder func(now time.Time, order *ceremony.Order) bool
 	// DiscardSlices drops the buffered slices of source. It is set with GetBufferedHeader. See Checker.IsAbandoned.
@@ -253,6 +255,9 @@ func (c *Checker) respondToOwnShard(now time.Time, requester peer.ID, request *m
 		response.header, response.surveyEntries = pickHigher(response.header, c.aheadHeader), c.serveSurvey(now, requester, *request.survey)
 	} else {
 		response.order = c.drawOrder()
+		if record := c.findNewestOwnOrder(func(record *orderRecord) bool { return c.awaitsRejoin(record, requester) }); record != nil {
+			response.order = record.Order
+		}
 	}
 	if request.epoch >= c.getDocument().Epoch {
 		c.sendMessage(requester, response)

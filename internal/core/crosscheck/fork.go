@@ -133,9 +133,14 @@ func (c *Checker) haltNode(source peer.ID, evidence *Evidence) {
 				"peer", source, "evidence", evidence.String())
 		}
 	default:
-		c.evidence, c.exchangeAt = evidence, time.Time{}
-		c.config.Logger.Error("halting: the shard has two certified histories", "evidence", evidence.String())
+		c.storeEvidence(evidence)
 	}
+}
+
+// storeEvidence halts the node. The next Tick publishes evidence.
+func (c *Checker) storeEvidence(evidence *Evidence) {
+	c.evidence, c.exchangeAt = evidence, time.Time{}
+	c.config.Logger.Error("halting: the shard has two certified histories", "evidence", evidence.String())
 }
 
 // publishEvidence sends the evidence to the shard's nodes, and stores it until that succeeds.

@@ -44,7 +44,9 @@ func (c *Checker) MayHoldAbandonedEpoch(now time.Time, id peer.ID) bool {
 		if c.awaitsRejoin(record, id) {
 			if now.Sub(record.requestedAt[id]) >= retry.MinTimeout {
 				record.requestedAt[id] = now
-				c.sendRequest(id)
+				request := c.buildRequest()
+				request.order = record.Order // See requestRestartProof.
+				c.sendMessage(id, request)
 			}
 			return true
 		}

@@ -93,6 +93,7 @@ func (c *Checker) recordOrder(now time.Time, order *ceremony.Order) *orderRecord
 	slices.SortStableFunc(c.orders, func(first, second *orderRecord) int { return cmp.Compare(first.view, second.view) })
 	c.config.Logger.Info("recording a restart order", "shard", order.Shard, "epoch", order.Epoch, "view", record.view)
 	c.revokeCreditedOrders()
+	c.requestRestartProof()
 	for _, shard := range record.listAffectedShards() {
 		c.discardSlices(now, shard, order)
 	}
@@ -119,6 +120,7 @@ func (c *Checker) maintainOrders(now time.Time) {
 	c.saveOrders()
 	c.requestRevocations()
 	c.revokeBypassedOrders()
+	c.requestRestartProof()
 }
 
 // CheckOwnOrder returns why the order of RequireCursors is not durable, or conflicts with an earlier one. It requires that

@@ -22,7 +22,7 @@ func (c *Checker) findContinuedOrder(parentHash protocol.Hash) *orderRecord {
 // ListRestartNotices returns the notices with which a child of parentHash must begin.
 func (c *Checker) ListRestartNotices(parentHash protocol.Hash) []protocol.Notice {
 	if record := c.findContinuedOrder(parentHash); record != nil {
-		return []protocol.Notice{{RestartOrderHash: new(record.hash)}}
+		return []protocol.Notice{{RestartOrderHash: new(record.hash), RestartView: record.view}}
 	}
 	return nil
 }
@@ -33,8 +33,9 @@ func (c *Checker) CheckRestartNotice(parentHash protocol.Hash, notices []protoco
 	if len(notices) > 0 && notices[0].RestartOrderHash != nil {
 		if named = c.findOrder(*notices[0].RestartOrderHash); named == nil {
 			return consensus.ErrNotReady
-		} else if named.BlockHash != parentHash {
-			return fmt.Errorf("the restart notice is for a child of block %s, but the parent is %s", named.BlockHash, parentHash)
+		} else if named.BlockHash != parentHash || named.view != notices[0].RestartView {
+			return fmt.Errorf("the restart notice has view %d and the parent %s, expected view %d and the parent %s",
+				notices[0].RestartView, parentHash, named.view, named.BlockHash)
 		}
 	}
 	if expected := c.findContinuedOrder(parentHash); expected != nil && (named == nil || named.view < expected.view) {

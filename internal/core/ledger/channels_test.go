@@ -54,7 +54,7 @@ func TestHandoffIsDebitedCreditedAndAcknowledged(t *testing.T) {
 
 func TestRestartNoticeAppendsOneMarkerBeforeTheTransfers(t *testing.T) {
 	source, destination := newChains(t, ledgertest.Options{})
-	notice := protocol.Notice{RestartOrderHash: &protocol.Hash{7}}
+	notice := protocol.Notice{RestartOrderHash: &protocol.Hash{7}, RestartView: 1 << 60}
 	require.Error(t, source.State.CheckNotice(&notice), "no peer can put it into a pool")
 	transfer := source.SignTransfer(source.GetAccount(1), getPayee(destination), 1)
 	result := source.AppendBlock(protocol.Body{Notices: []protocol.Notice{notice, notice}, Transactions: []*protocol.Transaction{transfer}})
@@ -62,6 +62,9 @@ func TestRestartNoticeAppendsOneMarkerBeforeTheTransfers(t *testing.T) {
 	var decoded protocol.Block
 	require.NoError(t, codec.Decode(codec.Encode(result.Block), &decoded))
 	require.Equal(t, []protocol.Notice{notice}, decoded.Body.Notices)
+	var registry protocol.Registry
+	require.NoError(t, codec.Decode(codec.Encode(result.Version.Registry), &registry))
+	require.Equal(t, notice.RestartView, registry.RestartView)
 	receipts := destination.ReceiveFrom(source).Receipts
 	require.Len(t, receipts, 2)
 	require.Equal(t, *notice.RestartOrderHash, receipts[0].TransactionID)

@@ -148,7 +148,7 @@ var reversionMutations = []mutation{
 	},
 	{
 		"slices of a stalled shard credited", TagExactlyOnce, "internal/core/crosscheck/abandoned_slices.go",
-		"vote.Shard != record.Shard && source.Header.Time < record.IssuedAt", "false",
+		"vote.Shard != record.Shard && vote.View < record.view", "false",
 	},
 	{
 		"inbox compared by size", TagExactlyOnce, "internal/core/replica/channel_checks.go",

@@ -28,18 +28,20 @@ func (s *shard) offerSlice(slice *protocol.Slice) {
 	}
 }
 
+func (s *shard) waitForClosingNotarization() {
+	first := s.validators[0]
+	s.RunUntil(s.plan.epochDuration, func() bool {
+		block := first.process.replica.Chain().GetPendingBlock(first.process.replica.GetStatus(first.getTime()).RestartBlock)
+		return block != nil && block.Header.IsClosing()
+	})
+}
+
 // The abandoned blocks of epoch 1 have times after the order's, and the same committee as the new ones.
 func TestFutureSliceOfAnAbandonedEpochIsNotCredited(t *testing.T) {
 	const epochDuration = 30 * time.Second
 	for name, waitForBackup := range map[string]func(s *shard){
-		"open epoch": func(s *shard) { s.RunFor(20 * time.Second) },
-		"closing block": func(s *shard) {
-			first := s.validators[0]
-			s.RunUntil(epochDuration, func() bool {
-				block := first.process.replica.Chain().GetPendingBlock(first.process.replica.GetStatus(first.getTime()).RestartBlock)
-				return block != nil && block.Header.IsClosing()
-			})
-		},
+		"open epoch":    func(s *shard) { s.RunFor(20 * time.Second) },
+		"closing block": (*shard).waitForClosingNotarization,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

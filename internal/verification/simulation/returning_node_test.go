@@ -8,10 +8,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/consensus"
 	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/ceremony"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 // abandonBlocksOf rolls every other node of the shard back by duration, and starts a ceremony that names lost. That node stays
@@ -203,4 +205,81 @@ func TestGatewayFollowsAShardThatResumesWithoutItsOrder(t *testing.T) {
 	s.restartWithOrder(order, s.validators[0])
 	require.True(t, s.RunUntil(4*time.Second+certificationLimit, func() bool { return len(s.history) > height }))
 	assert.True(t, s.RunUntil(500*time.Millisecond, func() bool { return s.gateways[0].getHeight() > uint64(height) }))
+}
+
+// scheduleRestarts restarts every validator after each of delays. Each restart takes two terms, so a later branch has lower views.
+func (s *shard) scheduleRestarts(delays ...time.Duration) {
+	for _, delay := range delays {
+		s.RunAfter(delay, func() { s.restartWithOrder(nil, s.validators...) })
+	}
+}
+
+// returnSignerOfAbandonedEpoch starts lost with an empty data directory, and the vote log of the epoch that the shard is in again.
+func (s *shard) returnSignerOfAbandonedEpoch(t *testing.T, lost *host, reconnectNode func()) {
+	t.Helper()
+	require.Equal(t, lost.process.replica.Chain().Tip().Header.Epoch, s.validators[0].process.replica.Chain().Tip().Header.Epoch)
+	lost.restartProcess(time.Millisecond)
+	lost.loseDisk(diskEmptyData)
+	require.NoError(t, lost.disk.memory.RemoveAll(mirrorDirectory)) // As if the abandoned branch were longer than the mirror.
+	reconnectNode()
+}
+
+func TestVoteLogOfAnAbandonedEpochDoesNotStopTheShard(t *testing.T) {
+	t.Parallel()
+	s := startQuietWorld(t, 16, 48*time.Second)
+	s.RunFor(42 * time.Second)
+	lost := s.validators[3]
+	s.scheduleRestarts(6*time.Second, 9*time.Second, 12*time.Second, 15*time.Second)
+	_, reconnectNode := s.abandonBlocksOf(lost, 20*time.Second)
+	s.RunFor(2 * time.Second)
+	s.returnSignerOfAbandonedEpoch(t, lost, reconnectNode)
+	s.requireProgress(t, s.validators...)
+}
+
+func TestNodeThatReturnsInAnotherEpochThanItsShardHalts(t *testing.T) {
+	for name, durations := range map[string]struct{ abandoned, absence time.Duration }{
+		"later epoch": {20 * time.Second, 0}, "earlier epoch": {time.Second, 12 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startQuietWorld(t, 16, 6*time.Second)
+			s.branches = newBranchRecord(len(s.shards)) // The other checkers know only the abandoned branch's committees.
+			lost := s.validators[3]
+			_, reconnectNode := s.abandonBlocksOf(lost, durations.abandoned)
+			s.RunFor(time.Second + durations.absence)
+			height := lost.getHeight()
+			require.NotEqual(t, lost.process.replica.Chain().Tip().Header.Epoch, s.validators[0].process.replica.Chain().Tip().Header.Epoch)
+			s.plan.maxCatchUpBytes = 1 // A snapshot must not hide its blocks.
+			lost.restartProcess(time.Millisecond)
+			reconnectNode()
+			s.RunFor(2 * time.Second)
+			assert.Equal(t, []health.Code{health.CodeFork}, lost.listConditionCodes())
+			assert.Equal(t, height, lost.getHeight())
+			s.requireProgress(t, s.validators[:3]...)
+		})
+	}
+}
+
+func TestSnapshotOfTheNewBranchDoesNotHideAbandonedBlocks(t *testing.T) {
+	t.Parallel()
+	s := startQuietWorld(t, 15, 24*time.Hour)
+	lost := s.gateways[0]
+	s.abandonBlocksOf(lost, time.Second)
+	s.RunFor(20 * time.Second)
+	target, source, height := lost.process.replica.Chain(), s.validators[0], lost.getHeight()
+	restore, isFinished := target.BeginRestore(), false
+	var restoreErr error
+	for step := 0; !isFinished; step++ { // The node stays cut off, so it does not learn the order.
+		require.Less(t, step, 100)
+		source.process.replica.Chain().ServeParts(source.getTime(), lost.id, restore.GetNextRequest(),
+			func(_ time.Time, parts chain.PartList, err error) {
+				require.NoError(t, err)
+				restore.AddParts(codec.Encode(&parts), func(_ time.Time, hasEnded bool, err error) {
+					isFinished, restoreErr = hasEnded, err
+				})
+			})
+		s.RunFor(200 * time.Millisecond)
+	}
+	require.ErrorContains(t, restoreErr, "has abandoned the committed block")
+	assert.Equal(t, height, lost.getHeight())
 }

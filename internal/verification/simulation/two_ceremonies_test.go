@@ -10,8 +10,10 @@ import (
 )
 
 // revertDebitsThatOneNodeHasCredited rolls both shards back, apart from lost and the lagging validators of the second shard. s then
-// holds its ceremony, and its outbox grows beyond its former size.
-func (s *shard) revertDebitsThatOneNodeHasCredited(t *testing.T, lost *host, lagging ...*host) (reconnectNode func()) {
+// holds its ceremony, and its outbox grows beyond its former size. The second shard's clocks are ahead by clockOffset in the lost blocks.
+func (s *shard) revertDebitsThatOneNodeHasCredited(
+	t *testing.T, clockOffset time.Duration, lost *host, lagging ...*host,
+) (reconnectNode func()) {
 	t.Helper()
 	destination := s.shards[1]
 	restored := slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return h == lost || slices.Contains(lagging, h) })
@@ -20,7 +22,9 @@ func (s *shard) revertDebitsThatOneNodeHasCredited(t *testing.T, lost *host, lag
 	reconnectLagging := s.disconnectHosts(lagging...)
 	s.RunFor(100 * time.Millisecond)
 	backUpHosts(restored...)
+	destination.setClockOffset(clockOffset)
 	s.RunFor(4 * time.Second)
+	destination.setClockOffset(0)
 	reconnectNode = s.disconnectHosts(lost)
 	restoreDisks(restored...)
 	for _, h := range lagging {
@@ -42,25 +46,27 @@ func TestLostNodeThatReturnsBetweenTwoCeremoniesCreatesNoMoney(t *testing.T) {
 		"ceremony":            func(s *shard) (*host, []*host) { return s.gateways[0], nil },
 		"complete logs again": func(s *shard) (*host, []*host) { return s.validators[3], s.validators[2:3] },
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := startQuietWorld(t, 18, 24*time.Hour)
-			destination := s.shards[1]
-			lost, lagging := selectHosts(destination)
-			reconnectNode := s.revertDebitsThatOneNodeHasCredited(t, lost, lagging...)
-			inbox := s.validators[0].getChannel(destination.id).Inbox
-			require.Less(t, inbox.Size, lost.getChannel(s.id).Outbox.Size)
-			reconnectNode()
-			s.RunFor(4 * time.Second)
-			if lagging == nil {
-				destination.startCeremony()
-			}
-			s.RunFor(6 * time.Second)
-			first := destination.validators[0]
-			assert.Contains(t, first.describeConditions(), "has credited a transfer that shard 0 has reverted")
-			assert.Less(t, first.process.replica.Chain().GetCommitted().Header.Time, s.validators[0].restartOrder.IssuedAt)
-			assert.Equal(t, inbox, s.validators[0].getChannel(destination.id).Inbox, "those blocks may spend the credit")
-		})
+		for _, clockOffset := range []time.Duration{0, time.Hour} {
+			t.Run(name+", clocks ahead by "+clockOffset.String(), func(t *testing.T) {
+				t.Parallel()
+				s := startQuietWorld(t, 18, 24*time.Hour)
+				destination := s.shards[1]
+				lost, lagging := selectHosts(destination)
+				reconnectNode := s.revertDebitsThatOneNodeHasCredited(t, clockOffset, lost, lagging...)
+				inbox, lostHeight := s.validators[0].getChannel(destination.id).Inbox, lost.getHeight()
+				require.Less(t, inbox.Size, lost.getChannel(s.id).Outbox.Size)
+				reconnectNode()
+				s.RunFor(4 * time.Second)
+				if lagging == nil {
+					destination.startCeremony()
+				}
+				s.RunFor(6 * time.Second)
+				first := destination.validators[0]
+				assert.Contains(t, first.describeConditions(), "has credited a transfer that shard 0 has reverted")
+				assert.LessOrEqual(t, first.getHeight(), lostHeight, "it certifies no further block")
+				assert.Equal(t, inbox, s.validators[0].getChannel(destination.id).Inbox, "those blocks may spend the credit")
+			})
+		}
 	}
 }
 
@@ -68,7 +74,7 @@ func TestBothShardsContinueIfTheLostNodeReturnsAfterBothCeremonies(t *testing.T)
 	t.Parallel()
 	s := startQuietWorld(t, 18, 24*time.Hour)
 	destination := s.shards[1]
-	reconnectNode := s.revertDebitsThatOneNodeHasCredited(t, destination.validators[3])
+	reconnectNode := s.revertDebitsThatOneNodeHasCredited(t, 0, destination.validators[3])
 	destination.startCeremony()
 	s.RunFor(3 * time.Second)
 	reconnectNode()

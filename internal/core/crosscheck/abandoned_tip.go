@@ -1,0 +1,45 @@
+package crosscheck
+
+import (
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
+)
+
+// Headers are compared only within one epoch, which a returning node and its shard need not share. So a node whose tip an order
+// would revert asks for a finalization of the order's epoch. One above the order's view proves that the order has taken effect.
+
+// findRevertingOrder returns the newest order of this shard that is newer than the tip, and names an earlier block, or nil.
+func (c *Checker) findRevertingOrder() *orderRecord {
+	tip := c.config.Chain.Tip()
+	return c.findNewestOwnOrder(func(record *orderRecord) bool {
+		return tip != nil && tip.Header.Time < record.IssuedAt && record.revertsBlock(tip)
+	})
+}
+
+func (c *Checker) requestRestartProof() {
+	if record := c.findRevertingOrder(); record != nil && c.evidence == nil {
+		for _, id := range c.listLocalPeers() {
+			c.sendMessage(id, &message{isRequest: true, epoch: record.Epoch, order: record.Order})
+		}
+	}
+}
+
+// checkRestartProof halts this node if shown, which may be nil, proves that its tip is abandoned.
+func (c *Checker) checkRestartProof(source peer.ID, shown *protocol.CertifiedHeader) {
+	record := c.findRevertingOrder()
+	if record == nil || shown == nil || shown.Header.Epoch != record.Epoch || shown.Certificate.Vote.View < record.view {
+		return
+	}
+	var evidence *Evidence
+	c.runForPeer(source, func() {
+		last := c.readLastHeader(record.Epoch)
+		committee, err := c.config.Chain.ReadCommittee(record.Epoch)
+		if err == nil && record.isBypassedBy(last) && shown.Verify(c.network, &committee.Document) == nil {
+			evidence = &Evidence{First: protocol.HeaderProof{Certified: *last}, Second: protocol.HeaderProof{Certified: *shown}}
+		}
+	}, func() {
+		if evidence != nil && c.evidence == nil {
+			c.storeEvidence(evidence)
+		}
+	})
+}
