@@ -51,9 +51,11 @@
 - **Found by** an independent test of payouts at df4fcc2.
 - **Symptom:** a frozen gateway held rows of a run that had exited. Another host passed `--ignore-batch` as advised, the gateway resumed, and over 1,000 invoices were paid twice.
 - **Cause:** a signing lasts 10 minutes, whether or not its host still runs.
-- **Fix:** the run extends its search until block time is 10 minutes and 10 s past its own start, unless the ignored batch finishes earlier. The newest entry of the batch is no bound, because a resumed run can sign without leaving one.
+- **Fix:** the run extends its search until block time is 10 minutes and 10 s past its own record, unless the ignored batch finishes earlier. The newest entry of the batch is no bound, because a resumed run can sign without leaving one.
 - **Cost:** that wait, in each run that passes an ignored batch.
-- **Test:** `TestIgnoredBatchIsPassedOnlyAfterItsSigningsExpire`.
+- **After an independent test:** a batch that was resumed between the ignoring run's start and its record did not wait, and both paid. The wait follows the record, so a later resumption waits, and an earlier one has
+  10 minutes in which to finish and be found. One that is still sending after them is not excluded; that would take a record, and a fee, for every resumption.
+- **Tests:** `TestIgnoredBatchIsPassedOnlyAfterItsSigningsExpire`, `TestIgnoredBatchDoesNotResumeDuringTheWaitForItsSignings`.
 
 ## A batch of an earlier version, resumed beside a running one
 

@@ -202,11 +202,23 @@ func TestIgnoredBatchIsPassedOnlyAfterItsSigningsExpire(t *testing.T) {
 				client.Payment{Key: "held", Recipient: recipient, Amount: 5, Reference: []byte("rent"), MaxFee: new(uint64(fee))})
 		})
 		requireRun(t, vfs.NewMem(), buildFile("june", "5 rent"), ledger, options, 1, resemblance)
+		require.Equal(t, map[string]int{"rent": 1}, ledger.paymentCounts)
+		require.Equal(t, 1, waitCount)
+	})
+}
+
+func TestIgnoredBatchDoesNotResumeDuringTheWaitForItsSignings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger, may, resumptionErr := newMockLedger(), buildFile("may", "5 rent", "9 water"), make(chan error, 1)
+		options := payout.Options{
+			IgnoredBatchIDs: []string{interruptRun(t, may, ledger, payout.Options{})}, SigningLifetime: client.DefaultValidity,
+		}
 		startedAt := time.Now()
-		requireRun(t, vfs.NewMem(), buildFile("july", "9 water"), ledger, options, 1, "")
+		time.AfterFunc(client.DefaultValidity-10*time.Second, func() { resumptionErr <- runWithPayer(t, may, pausingPayer{ledger}, 0) })
+		requireRun(t, vfs.NewMem(), buildFile("june", "9 water"), ledger, options, 1, "")
 		require.InDelta(t, client.DefaultValidity, time.Since(startedAt), float64(5*time.Second))
-		require.Equal(t, map[string]int{"rent": 1, "water": 1}, ledger.paymentCounts)
-		require.Equal(t, 2, waitCount)
+		require.ErrorIs(t, <-resumptionErr, payout.ErrOpenBatch)
+		require.Equal(t, map[string]int{"water": 1}, ledger.paymentCounts)
 	})
 }
 

@@ -82,20 +82,21 @@ type event struct {
 
 type runner struct {
 	Options
-	journal       *Journal
-	payer         Payer
-	watchdog      *watchdog
-	rowsText      string // Of a commitment to the file's rows.
-	closingIndex  int    // Of the row that is sent last.
-	feeLimit      uint64
-	blockTime     protocol.Timestamp // Of the balance with which the run started.
-	balanceReadAt time.Time
-	finder        *duplicateFinder   // Nil unless the run searches for duplicates.
-	searchedCount uint64             // The sequence number up to which finder has the entries.
-	searchedTime  protocol.Timestamp // The block time up to which awaitEarlierBatches has extended the search.
-	areKeysSynced bool               // The payer has read its keys since the run last sent rows.
-	events        chan *event        // Has room for every callback, so none blocks.
-	awaitedCount  int                // The number of sent rows without a last result.
+	journal          *Journal
+	payer            Payer
+	watchdog         *watchdog
+	rowsText         string // Of a commitment to the file's rows.
+	closingIndex     int    // Of the row that is sent last.
+	feeLimit         uint64
+	blockTime        protocol.Timestamp // Of the balance with which the run started.
+	balanceReadAt    time.Time
+	finder           *duplicateFinder   // Nil unless the run searches for duplicates.
+	searchedCount    uint64             // The sequence number up to which finder has the entries.
+	searchedTime     protocol.Timestamp // The block time up to which awaitEarlierBatches has extended the search.
+	signingsExpireAt protocol.Timestamp // Of ignored batches. It is 0 until the batch has its record.
+	areKeysSynced    bool               // The payer has read its keys since the run last sent rows.
+	events           chan *event        // Has room for every callback, so none blocks.
+	awaitedCount     int                // The number of sent rows without a last result.
 	// isInFlight has the indexes of the sent rows that have neither a debit nor a last result.
 	isInFlight map[int]bool
 }

@@ -118,6 +118,8 @@ func (r *runner) completeSearch(ctx context.Context, isResumed bool) error {
 			return err
 		}
 	}
+	// From its record on, a new run of an ignored batch waits for this one.
+	r.signingsExpireAt = max(r.blockTime, r.finder.batches.lastPaymentTime).Add(r.SigningLifetime)
 	if isResumed {
 		return r.awaitEarlierBatches(ctx, r.blockTime.Add(r.MaxClockError))
 	}
@@ -158,11 +160,10 @@ func (r *runner) awaitEarlierBatches(ctx context.Context, minBlockTime protocol.
 	}
 }
 
-// canIgnoredBatchExecute reports whether a row that an ignored batch signed before this run can execute after the searched entries.
-// A frozen gateway can hold such a signing although no host is running the batch.
+// canIgnoredBatchExecute reports whether a row that an ignored batch signed before this run's record can execute after the searched
+// entries. A frozen gateway can hold such a signing although no host is running the batch.
 func (r *runner) canIgnoredBatchExecute() bool {
-	return len(r.IgnoredBatchIDs) > 0 && !r.IsDryRun && max(r.searchedTime, r.blockTime) < r.blockTime.Add(r.SigningLifetime) &&
-		r.finder.findOpenBatch(nil) != nil
+	return len(r.IgnoredBatchIDs) > 0 && r.SigningLifetime > 0 && r.searchedTime < r.signingsExpireAt && r.finder.findOpenBatch(nil) != nil
 }
 
 // extendSearch searches the entries up to lastSequence that the run has not read yet.
