@@ -225,6 +225,9 @@ func (r *fileReader) readRowWithoutRecipient(source spreadsheet.Row, addressErr 
 	case amountText == "":
 		r.NoteLines = append(r.NoteLines, source.Line)
 		return nil
+	case recipientText == "" && !source.HasCell(totalLabelPattern.MatchString) && r.hasZeroAmount(source): // A template's unused row.
+		r.ZeroLines = append(r.ZeroLines, source.Line)
+		return nil
 	// Below a single row, an equal amount without a label is as likely a payment that lacks its recipient.
 	case source.HasCell(totalLabelPattern.MatchString) || (len(r.Rows) > 1 && !source.HasCell(isOtherText)):
 		return r.readTotal(source)
@@ -232,6 +235,14 @@ func (r *fileReader) readRowWithoutRecipient(source spreadsheet.Row, addressErr 
 		return errors.New("the recipient is empty")
 	}
 	return fmt.Errorf("%w %.100q: expected an address that starts with nal1", protocol.ErrInvalidAddress, recipientText)
+}
+
+func (r *fileReader) hasZeroAmount(source spreadsheet.Row) bool {
+	if strings.ContainsAny(source.Cells[columnAmount], "123456789") { // Reading an amount also records it.
+		return false
+	}
+	amount, err := r.readAmount(source)
+	return err == nil && amount == 0
 }
 
 func (r *fileReader) readTotal(source spreadsheet.Row) (err error) {

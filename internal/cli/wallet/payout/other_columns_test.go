@@ -46,3 +46,13 @@ func TestUnitOutsideTheAmountColumnIsChecked(t *testing.T) {
 		require.NoError(t, err, text)
 	}
 }
+
+func TestUnusedRowsAndSignersAreNoErrors(t *testing.T) {
+	file, err := readText(t, "Approved by Yuan Li;\nRecipient;Amount\n@;1.00\n@;2.00\n;0.00\n;0\nTotal;3.00", majorUnits)
+	require.NoError(t, err)
+	require.Equal(t, []int{5, 6}, file.ZeroLines)
+	_, err = readText(t, "Recipient;Amount\n@;1.00\n@;2.00\nTotal;0.00", majorUnits)
+	require.ErrorContains(t, err, "not a correct total")
+	_, err = readText(t, "Paid by Sterling transfer;\nRecipient;Amount\n@;1.00", majorUnits)
+	require.ErrorContains(t, err, "Sterling")
+}

@@ -120,19 +120,26 @@ func (f *formulaSet) isReadBy(candidate formula) bool {
 			continue
 		}
 		cells.lastLine, cells.lastIndex = max(cells.lastLine, cells.firstLine+lineCount), max(cells.lastIndex, cells.firstIndex+columnCount)
-		// A lookup reads no column after that of its result.
-		if lookup != nil && lookup[1] == match[0] && strings.Count(candidate.text, match[0]) == 1 {
+		ranges := []cellRange{cells}
+		// A lookup reads only its first column and that of its result.
+		if lookup != nil && lookup[1] == match[0] && strings.Count(candidate.text, match[0]) == 1 && columnCount == 0 {
 			number, _ := strconv.Atoi(lookup[2]) // A number that overflows becomes the largest one.
-			cells.lastIndex = cells.firstIndex + min(cells.lastIndex-cells.firstIndex, number-1)
-		}
-		if strings.Count(match[2], "$") < 2*(1+strings.Count(match[2], ":")) { // A shared formula moves it for each of its cells.
-			cells.lastLine += candidate.cells.lastLine - candidate.cells.firstLine
-			cells.lastIndex += candidate.cells.lastIndex - candidate.cells.firstIndex
+			resultIndex := cells.firstIndex + min(cells.lastIndex-cells.firstIndex, number-1)
+			ranges = []cellRange{
+				{cells.firstLine, cells.lastLine, cells.firstIndex, cells.firstIndex},
+				{cells.firstLine, cells.lastLine, resultIndex, resultIndex},
+			}
 		}
 		target := cmp.Or(strings.ToLower(strings.ReplaceAll(strings.Trim(match[1], "'"), "''", "'")), candidate.sheetName)
-		for sheetName := range f.columns {
-			if (sheetName == target || target == "") && f.overlapsRange(sheetName, cells) {
-				return true
+		for _, cells := range ranges {
+			if strings.Count(match[2], "$") < 2*(1+strings.Count(match[2], ":")) { // A shared formula moves it for each of its cells.
+				cells.lastLine += candidate.cells.lastLine - candidate.cells.firstLine
+				cells.lastIndex += candidate.cells.lastIndex - candidate.cells.firstIndex
+			}
+			for sheetName := range f.columns {
+				if (sheetName == target || target == "") && f.overlapsRange(sheetName, cells) {
+					return true
+				}
 			}
 		}
 	}

@@ -40,7 +40,9 @@ var (
 	noteHeadingPattern = regexp.MustCompile(`(?i)^$|note|comment|remark|memo|info|unit|scale|einheit|bemerkung|notiz|hinweis`)
 	// personalNamePattern matches capitalized words that are no plural of a unit, such as Yuan or Franc Sterling.
 	personalNamePattern = regexp.MustCompile(`^(\p{Lu}\p{Ll}*[^\P{Ll}s] ?)+$`)
-	titlePhrasePattern  = regexp.MustCompile(`(?i)\b(in|en|amounts)\b`)
+	// signerPattern matches a given name that is also a unit, within one cell.
+	signerPattern      = regexp.MustCompile(`(?i:approved|prepared|checked|signed|reviewed|authori[sz]ed) by:? (Yuan|Franc|Sterling|Mio)\b`)
+	titlePhrasePattern = regexp.MustCompile(`(?i)\b(in|en|amounts)\b`)
 	// fillerWords can accompany a unit in a text that only states it.
 	fillerWords = strings.Fields("all amount amounts value values figures are is in of us paid pay alle betrag beträge montant montants en")
 	// absentValuePattern matches a cell that states no currency.
@@ -101,7 +103,8 @@ func (c *AmountColumn) checkHeading(heading string, checksDisplay bool) error {
 
 // checkNote fails if cells, which are a title, a note or a total, name a foreign currency or another unit than that of the format.
 func (c *AmountColumn) checkNote(cells []string) error {
-	text := strings.Join(cells, " ")
+	text := signerPattern.ReplaceAllString(strings.Join(cells, "\t"), "")
+	text = strings.ReplaceAll(text, "\t", " ")
 	var names []string
 	for _, match := range titleCurrencyPattern.FindAllStringSubmatch(text, -1) {
 		names = append(names, match[1]+match[2])
