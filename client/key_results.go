@@ -154,12 +154,22 @@ func (a *Account) collectResults(ctx context.Context, responses <-chan *keyResul
 
 // resolveImports replaces each result that is an import with the result of its nonce.
 func (a *Account) resolveImports(ctx context.Context, results []*Result) error {
+	isImport := func(result *Result) bool { return result != nil && result.Status == StatusImported }
+	if !slices.ContainsFunc(results, isImport) {
+		return nil
+	}
+	// An unused nonce has no receipt, so its lookup would wait for every gateway, also for a frozen one.
+	balance, balanceErr := a.GetBalance(ctx)
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxImportLookups)
 	for _, result := range results {
-		if result != nil && result.Status == StatusImported {
+		if isImport(result) {
 			lookups.Go(func() error {
 				imported := result.Receipt
+				if balanceErr == nil && balance.Account.Nonces.IsUnused(imported.ImportedNonce) {
+					*result = restrictToImport(imported, Result{Status: StatusUnknown, Nonce: imported.ImportedNonce, Err: ErrNotFound})
+					return nil
+				}
 				resolved, err := a.LookUpNonce(ctx, imported.ImportedNonce)
 				if *result = restrictToImport(imported, resolved); errors.Is(err, ErrNotFound) || isHistoryIncomplete(err) {
 					return nil

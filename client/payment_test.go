@@ -269,6 +269,23 @@ func TestPaymentNeverCostsMoreThanTheFeeAtItsSigning(t *testing.T) {
 	})
 }
 
+func TestLookupOfUnusedImportsDoesNotWaitForAFrozenGateway(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		host, payment := n.openHost(), n.newPayment("row", 0)
+		payment.Nonce = 2
+		require.NoError(t, host.ImportKey(t.Context(), payment))
+		n.shards[0].gateways[0].fault.Store(&gatewayFault{isPaused: true})
+		startedAt := time.Now()
+		var results []client.Result
+		require.NoError(t, host.LookUpKeys(t.Context(), []string{"row"}, func(_ int, result client.Result) {
+			results = append(results, result)
+		}))
+		require.Less(t, time.Since(startedAt), 20*time.Second)
+		require.Equal(t, client.StatusUnknown, results[0].Status)
+		require.Equal(t, payment.Nonce, results[0].Nonce)
+	})
+}
+
 func TestImportedKeyHasTheResultOfItsNonce(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
 		old := n.openHost()

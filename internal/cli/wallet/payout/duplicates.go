@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -40,6 +41,8 @@ type duplicateFinder struct {
 	isDisjoint map[string]bool
 	// hasWithdrawnRow has the names of this host's batches that have withdrawn a row which resembles an unpaid row.
 	hasWithdrawnRow map[string]bool
+	// rowsInFlight has, by batch name, those rows of this host's journals that the account's entries may show as withdrawn.
+	rowsInFlight map[string][]rowID
 	// matches has every match key of those rows, with nil until an earlier payment has that key.
 	matches  map[Payment]*earlierPayment
 	variants referenceVariants
@@ -53,7 +56,7 @@ func newDuplicateFinder(journal *Journal, unpaidIndexes []int, start protocol.Ti
 	finder := &duplicateFinder{
 		journal: journal, indexes: unpaidIndexes, start: start, rowsText: rowsText,
 		isResumed: journal.commitment != nil, batches: newBatchHistory(), isDisjoint: map[string]bool{},
-		matches: map[Payment]*earlierPayment{}, hasWithdrawnRow: map[string]bool{},
+		matches: map[Payment]*earlierPayment{}, hasWithdrawnRow: map[string]bool{}, rowsInFlight: map[string][]rowID{},
 		variants: referenceVariants{
 			references: map[Payment][]string{}, dates: map[Payment]map[string]string{}, misreadings: map[Payment]map[string]string{},
 		},
@@ -114,12 +117,13 @@ func (f *duplicateFinder) addEarlierPayment(intended Payment, earlier earlierPay
 }
 
 func (f *duplicateFinder) searchJournal(journalName string) error {
-	mayHavePaid := map[rowID]bool{}
+	mayHavePaid, isInFlight, batchName := map[rowID]bool{}, map[rowID]bool{}, getBatchName(journalName)
 	log, err := f.journal.catalog.openJournalLog(journalName, func(state *RowState) {
 		if f.resemblesUnpaidRow(state.Payment) {
 			mayHavePaid[state.rowID] = state.mayHavePaid() && (state.Time == 0 || state.Time >= f.start)
+			isInFlight[state.rowID] = state.Status == client.StatusUnknown && state.validUntil == 0 // Version 1 signed no key.
 			if state.Status == StatusWithdrawn {
-				f.hasWithdrawnRow[getBatchName(journalName)] = true
+				f.hasWithdrawnRow[batchName] = true
 			}
 		}
 	})
@@ -127,11 +131,27 @@ func (f *duplicateFinder) searchJournal(journalName string) error {
 		return err
 	}
 	for id, isEarlierPayment := range mayHavePaid {
-		if isEarlierPayment {
-			f.addEarlierPayment(id.Payment, earlierPayment{Payment: id.Payment, batchName: getBatchName(journalName)})
+		if isEarlierPayment && isInFlight[id] {
+			f.rowsInFlight[batchName] = append(f.rowsInFlight[batchName], id)
+		} else if isEarlierPayment {
+			f.addEarlierPayment(id.Payment, earlierPayment{Payment: id.Payment, batchName: batchName})
 		}
 	}
 	return log.Close()
+}
+
+// matchRowsInFlight counts the rows in flight as payments, unless the entries read so far have their cancellations.
+func (f *duplicateFinder) matchRowsInFlight() {
+	for batchName, ids := range f.rowsInFlight {
+		for _, id := range ids {
+			if f.batches.isRowWithdrawn(batchName, id) {
+				f.hasWithdrawnRow[batchName] = true
+			} else {
+				f.addEarlierPayment(id.Payment, earlierPayment{Payment: id.Payment, batchName: batchName})
+			}
+		}
+	}
+	clear(f.rowsInFlight)
 }
 
 // addEntry considers an entry of the ledger, which also has the payments of other hosts and programs.
@@ -185,6 +205,7 @@ func (f *duplicateFinder) findEarlierPayment(index int) *earlierPayment {
 
 // describeDuplicates returns nil if there are none.
 func (f *duplicateFinder) describeDuplicates(currency protocol.Currency) error {
+	f.matchRowsInFlight()
 	f.matchVariants()
 	var examples strings.Builder
 	var otherBatchName string

@@ -1,0 +1,6 @@
+# A follow-up file was refused as a duplicate of its withdrawn rows
+
+- **Found by** an independent test of payouts at df4fcc2.
+- **Cause:** the host's journal still had the rows in flight, because another host had withdrawn them, or because version 2 had named that journal differently.
+- **Fix:** a row in flight counts as a payment unless the account's entries have the cancellation of its key.
+- **Test:** `TestRowInFlightThatAnotherHostHasWithdrawnIsNoDuplicate`.
