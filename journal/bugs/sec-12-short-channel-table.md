@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tests.** `TestRestoreRefusesAnEpochRecordWithTooFewChannels`. The reproducer fails at 48128eb. It expects a snapshot after every restart, but a node that has refused one may take blocks instead. A copy that also accepts the logged refusal followed by readiness passes.
+
+The behavior `short_channel_tables` sends such records. Its root matches only for an epoch of version 1, which no simulated or benchmarked network has, so it does not show the old fault by itself.

@@ -8,7 +8,7 @@
 
 **Fix.** The inbox copies the entries, their references and the certificate's signers once the slice is verified.
 
-**Left.** It is not a behavior of the simulator, which does not measure memory.
+**Left.** It is the behavior `padded_slices`. Only the benchmark measures memory, and the simulator does not.
 
 **Cost.** One copy per credit, and one allocation if it has a reference.
 

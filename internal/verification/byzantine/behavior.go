@@ -78,6 +78,8 @@ var definitions = []definition{
 	defineBehavior[slowSync]("slow_sync", RoleValidator),
 	defineBehavior[uncertifiedRuns]("uncertified_runs", RoleValidator),
 	defineBehavior[falseBroadcasts]("false_broadcasts", RoleValidator),
+	defineBehavior[paddedSlices]("padded_slices", RoleValidator),
+	defineBehavior[shortChannelTables]("short_channel_tables", RoleValidator),
 	defineBehavior[syncFlood]("sync_flood", RoleValidator|RoleGateway),
 	defineBehavior[falseHeights]("false_heights", RoleValidator|RoleGateway),
 	defineBehavior[falseReferrals]("false_referrals", RoleValidator|RoleGateway),

@@ -1,6 +1,7 @@
 package byzantine
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/consensus"
@@ -11,7 +12,11 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-const falseEntryIndex = 1 << 40
+const (
+	falseEntryIndex = 1 << 40
+	// maxPaddingEntries fill 0.9 MiB.
+	maxPaddingEntries = 6500
+)
 
 // falseBroadcasts broadcasts unsigned slices that claim a position far beyond each source's outbox.
 type falseBroadcasts struct{}
@@ -29,6 +34,22 @@ func (falseBroadcasts) sendFlood(n *Node) {
 	if len(message.Offer) > 0 {
 		n.sendToHonestMembers(peer.TopicRelay, codec.Encode(message), 1)
 	}
+}
+
+// paddedSlices precedes the entries of each delivery by false ones of the largest size, which a recipient that is further on trims.
+type paddedSlices struct{}
+
+func (paddedSlices) filterOutbound(n *Node, to peer.ID, topic peer.Topic, payload []byte) {
+	var message relay.Message
+	if topic != peer.TopicRelay || codec.Decode(payload, &message) != nil || message.Delivery == nil || message.Delivery.Slice == nil {
+		n.config.Network.Send(to, topic, payload)
+		return
+	}
+	slice := message.Delivery.Slice
+	paddingCount := min(slice.FirstIndex, maxPaddingEntries)
+	padding := slices.Repeat([]protocol.OutboxEntry{{Reference: make([]byte, protocol.MaxReferenceBytes)}}, int(paddingCount))
+	slice.FirstIndex, slice.Entries = slice.FirstIndex-paddingCount, slices.Concat(padding, slice.Entries)
+	n.sendAfter(0, to, topic, codec.Encode(&message))
 }
 
 // splitRanges omits the entries of its proposals' first slice, and names each in a range of its own, in descending order.

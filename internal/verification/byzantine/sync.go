@@ -90,6 +90,46 @@ func (uncertifiedRuns) sendFlood(n *Node) {
 	n.floodSyncMessage(statesync.Envelope{Kind: statesync.KindStatus, Height: n.config.GetCommitted().Header.Height + 1}, nil)
 }
 
+// epochRecord decodes a snapshot's chain.PartEpoch of either version, and encodes it in the extended one.
+type epochRecord struct {
+	change      protocol.EpochChange
+	channels    []protocol.Channel
+	extraLeaves [2]protocol.Hash
+}
+
+func (r *epochRecord) Code(c *codec.Codec) {
+	isExtended := c.ExtensibleTag(codec.Tag{Domain: "ER", Version: 1}, true)
+	r.change.Code(c)
+	codec.List(c, &r.channels, protocol.MaxShards, (*protocol.Channel).Code)
+	for index := 0; isExtended && index < len(r.extraLeaves); index++ {
+		r.extraLeaves[index].Code(c)
+	}
+}
+
+// shortChannelTables serves snapshots whose epoch records have hashes instead of their last two channels. The root stays the same
+// only for an epoch of protocol version 1.
+type shortChannelTables struct{}
+
+func (shortChannelTables) sendFlood(n *Node) { uncertifiedRuns{}.sendFlood(n) }
+
+func (shortChannelTables) filterOutbound(n *Node, to peer.ID, topic peer.Topic, payload []byte) {
+	var parts chain.PartList
+	header, body, err := statesync.DecodeMessage(topic, payload)
+	if err != nil || header.Kind != statesync.KindData || !n.isHonest(to) || codec.Decode(body, &parts) != nil {
+		n.config.Network.Send(to, topic, payload)
+		return
+	}
+	for index, part := range parts {
+		if record := new(epochRecord); codec.Decode(part, record) == nil {
+			keptCount := max(0, len(record.channels)-len(record.extraLeaves))
+			copy(record.extraLeaves[:], protocol.HashEach(record.channels[keptCount:]))
+			record.channels = record.channels[:keptCount]
+			parts[index] = codec.Encode(record)
+		}
+	}
+	n.sendAfter(0, to, topic, header.EncodeMessage(&parts))
+}
+
 // syncFlood keeps the members' old snapshots in use, and requests new ones and the oldest blocks all the time.
 type syncFlood struct{ firstHeight uint64 }
 
