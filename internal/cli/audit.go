@@ -16,6 +16,7 @@ import (
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/config/genesis"
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/crosscheck"
 	"github.com/nalora/nalora/internal/gateway"
 	"github.com/nalora/nalora/internal/node"
 	"github.com/nalora/nalora/protocol"
@@ -46,6 +47,7 @@ func runAudit(command *cobra.Command, trusted *protocol.Genesis, paths []string)
 	scratchDirectory := filepath.Join(os.TempDir(), "nalora-audit-"+rand.Text())
 	defer os.RemoveAll(scratchDirectory) // It exists only if a state has exceeded the memory limit.
 	var configs []chain.Config
+	var forkedShards []protocol.ShardID
 	for _, path := range paths {
 		settings, err := config.Load(path)
 		if err != nil {
@@ -57,6 +59,9 @@ func runAudit(command *cobra.Command, trusted *protocol.Genesis, paths []string)
 		}
 		if id, expected := claimed.ComputeNetworkID(), trusted.ComputeNetworkID(); id != expected {
 			return fmt.Errorf("%s: %w: the node belongs to %s, and --network names %s", path, protocol.ErrWrongNetwork, id, expected)
+		}
+		if _, err := os.Stat(filepath.Join(settings.SignerDirectory, crosscheck.EvidenceFileName)); err == nil {
+			forkedShards = append(forkedShards, settings.Shard)
 		}
 		chainConfig := node.NewChainConfig(settings, trusted)
 		chainConfig.ScratchDirectory = filepath.Join(scratchDirectory, strconv.Itoa(int(settings.Shard)))
@@ -76,6 +81,11 @@ func runAudit(command *cobra.Command, trusted *protocol.Genesis, paths []string)
 	_ = bar.Clear()
 	if err != nil {
 		return err
+	}
+	for _, shard := range forkedShards {
+		if err := report.CheckForkedShard(shard); err != nil {
+			return err
+		}
 	}
 	return printResult(command, report, "%s", formatAuditReport(report))
 }

@@ -111,7 +111,7 @@ func TestOnlyAValidHigherHeaderOfAKnownPeerIsObserved(t *testing.T) {
 func TestOnlyValidEvidenceHalts(t *testing.T) {
 	f := newFixture(t, 1)
 	buildEvidence := func(first, second *protocol.CertifiedHeader) *message {
-		return &message{evidence: &Evidence{protocol.HeaderProof{Certified: *first}, protocol.HeaderProof{Certified: *second}}}
+		return &message{evidence: &Evidence{First: protocol.HeaderProof{Certified: *first}, Second: protocol.HeaderProof{Certified: *second}}}
 	}
 	own, other := f.Reference.CertifyHeight(2), f.branch.CertifyHeight(2)
 	require.NoError(t, f.receiveMessage(gatewayID, &message{isRequest: true, header: own}))
@@ -145,7 +145,7 @@ func TestConflictInAPastEpochDoesNotHalt(t *testing.T) {
 	f.AdvanceToTip()
 	own := protocol.HeaderProof{Certified: *f.Reference.CertifyHeight(2)}
 	other := protocol.HeaderProof{Certified: *f.branch.CertifyHeight(2)}
-	require.NoError(t, f.receiveMessage(gatewayID, &message{evidence: &Evidence{own, other}}))
+	require.NoError(t, f.receiveMessage(gatewayID, &message{evidence: &Evidence{First: own, Second: other}}))
 	require.NoError(t, f.receiveMessage(gatewayID, &message{isRequest: true, epoch: 1, header: &other.Certified}))
 	assert.False(t, f.checker.IsHalted())
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/internal/storage/store"
@@ -66,9 +67,7 @@ func (c *Checker) compareHeader(source peer.ID, shown *protocol.CertifiedHeader)
 	}
 	evidence, isFork := &Evidence{Second: protocol.HeaderProof{Certified: *shown}}, false
 	c.runForPeer(source, func() {
-		var err error
-		evidence.First, err = c.config.Chain.ProveHeader(min(shown.Header.Height, tip.Header.Height), tip)
-		isFork = err == nil && evidence.verifyFork(c.network, document) == nil
+		isFork = c.proveOwnBlock(evidence, tip) == nil && evidence.verifyFork(c.network, document) == nil
 	}, func() {
 		if !isFork {
 			return
@@ -78,6 +77,21 @@ func (c *Checker) compareHeader(source peer.ID, shown *protocol.CertifiedHeader)
 			c.sendMessage(source, &message{evidence: evidence})
 		}
 	})
+}
+
+// proveOwnBlock completes evidence with the local block at the height of evidence.Second, or with tip if that is lower.
+// It runs off the loop.
+func (c *Checker) proveOwnBlock(evidence *Evidence, tip *protocol.CertifiedHeader) (err error) {
+	height := min(evidence.Second.Certified.Header.Height, tip.Header.Height)
+	if evidence.First, err = c.config.Chain.ProveHeader(height, tip); !errors.Is(err, chain.ErrUnavailable) {
+		return err
+	}
+	ancestor := new(hashProof)
+	evidence.First, evidence.deletedAncestor = protocol.HeaderProof{Certified: *tip}, ancestor
+	if ancestor.hash, err = c.config.Chain.ReadHeaderHash(height); err == nil {
+		ancestor.proof, err = c.config.Chain.ProveHistory(height, tip.Header.Height)
+	}
+	return err
 }
 
 // handleEvidence ignores evidence of another epoch, since the keys of a past one may have leaked. A halted peer repeats its

@@ -2,6 +2,7 @@ package crosscheck
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -27,8 +28,8 @@ func (f *fixture) buildOrderAt(height uint64) *ceremony.Order {
 
 func (f *fixture) buildEvidenceAt(height uint64) *Evidence {
 	return &Evidence{
-		protocol.HeaderProof{Certified: *f.Reference.CertifyHeight(height)},
-		protocol.HeaderProof{Certified: *f.branch.CertifyHeight(height)},
+		First:  protocol.HeaderProof{Certified: *f.Reference.CertifyHeight(height)},
+		Second: protocol.HeaderProof{Certified: *f.branch.CertifyHeight(height)},
 	}
 }
 
@@ -65,6 +66,30 @@ func TestSnapshotOfAnotherBranchRevealsTheFork(t *testing.T) {
 	f.checker.handleCommit(f.Now, nil, f.Tip())
 	require.NoError(t, holder.receiveMessage(gatewayID, f.sentMessages[gatewayID]))
 	assert.True(t, holder.checker.IsHalted())
+}
+
+func TestNodeThatHasDeletedTheConflictingBlockProvesTheFork(t *testing.T) {
+	holder := newFixtureWithChain(t, 1, chain.Config{Limits: chain.Limits{CheckpointBlocks: 4, SegmentBytes: 1}, Retention: time.Nanosecond})
+	for height := uint64(4); holder.GetFirstHeight() <= 2; height++ {
+		require.Less(t, height, uint64(50))
+		chaintest.AppendTransfers(holder.Reference, 0, 1)
+		holder.AdvanceTo(height)
+		require.NoError(t, holder.Sync())
+	}
+	require.NoError(t, holder.receiveMessage(gatewayID, &message{isRequest: true, header: holder.Reference.CertifyHeight(2)}))
+	require.False(t, holder.checker.IsHalted())
+	require.NoError(t, holder.receiveMessage(gatewayID, &message{isRequest: true, header: holder.branch.CertifyHeight(2)}))
+	require.True(t, holder.checker.IsHalted())
+
+	receiver, evidence := newFixture(t, 1), holder.checker.evidence
+	forged := *evidence
+	forged.Second.Certified, forged.deletedAncestor = *holder.Reference.CertifyHeight(2), &hashProof{proof: evidence.deletedAncestor.proof}
+	require.ErrorIs(t, receiver.receiveMessage(gatewayID, &message{evidence: &forged}), protocol.ErrInvalidProof)
+	require.NoError(t, receiver.receiveMessage(gatewayID, &message{evidence: evidence}))
+	receiver.checker.Tick(receiver.Now)
+	receiver.RunJobs()
+	receiver.openChecker(t)
+	assert.Equal(t, evidence, receiver.checker.evidence)
 }
 
 func TestHaltedNodeResumesOnlyIfItsEpochHasClosedOnItsOwnBranch(t *testing.T) {

@@ -100,22 +100,46 @@ func (u *Cursor) code(c *codec.Codec) {
 // Evidence proves two final headers that cannot belong to one history.
 type Evidence struct {
 	First, Second protocol.HeaderProof
+	// deletedAncestor replaces First.Ancestor where its holder has deleted the block at the height of Second.
+	deletedAncestor *hashProof
+}
+
+// hashProof proves the hash of a header in the History of a later one.
+type hashProof struct {
+	hash  protocol.Hash
+	proof protocol.Proof
 }
 
 // Code implements codec.Value.
 func (e *Evidence) Code(c *codec.Codec) {
-	c.Tag(tagEvidence)
+	isExtended := c.ExtensibleTag(tagEvidence, e.deletedAncestor != nil)
 	e.First.Code(c)
 	e.Second.Code(c)
+	if isExtended {
+		if e.deletedAncestor == nil {
+			e.deletedAncestor = new(hashProof)
+		}
+		e.deletedAncestor.hash.Code(c)
+		e.deletedAncestor.proof.Code(c)
+	}
+}
+
+// getFirstBlock returns the block of the first history that the evidence is about.
+func (e *Evidence) getFirstBlock() (height uint64, hash protocol.Hash) {
+	if e.deletedAncestor != nil {
+		return getProvedHeader(&e.Second).Height, e.deletedAncestor.hash
+	}
+	first := getProvedHeader(&e.First)
+	return first.Height, protocol.HashValue(first)
 }
 
 var errNoFork = errors.New("the headers of the evidence do not conflict")
 
 // hasConflict reports whether the headers differ at one height, or whether the higher certificate is not the later one.
 func (e *Evidence) hasConflict() bool {
-	first, second := getProvedHeader(&e.First), getProvedHeader(&e.Second)
-	lower, higher := &e.First.Certified, &e.Second.Certified
-	return (first.Height == second.Height && *first != *second) ||
+	firstHeight, firstHash := e.getFirstBlock()
+	second, lower, higher := getProvedHeader(&e.Second), &e.First.Certified, &e.Second.Certified
+	return (firstHeight == second.Height && firstHash != protocol.HashValue(second)) ||
 		(lower.Header.Height < higher.Header.Height && lower.Certificate.Vote.View >= higher.Certificate.Vote.View)
 }
 
@@ -123,6 +147,12 @@ func (e *Evidence) hasConflict() bool {
 func (e *Evidence) verifyFork(network protocol.NetworkID, document *protocol.StakeDocument) error {
 	if !e.hasConflict() {
 		return errNoFork
+	}
+	if e.deletedAncestor != nil {
+		height, hash := e.getFirstBlock()
+		if err := e.First.Certified.Header.History.VerifyLeaf(height, hash, e.deletedAncestor.proof); err != nil {
+			return err
+		}
 	}
 	for _, proof := range [...]*protocol.HeaderProof{&e.First, &e.Second} {
 		if _, err := proof.VerifyInclusion(); err != nil {
@@ -136,9 +166,10 @@ func (e *Evidence) verifyFork(network protocol.NetworkID, document *protocol.Sta
 }
 
 func (e *Evidence) String() string {
-	first, second := getProvedHeader(&e.First), getProvedHeader(&e.Second)
+	firstHeight, firstHash := e.getFirstBlock()
+	second := getProvedHeader(&e.Second)
 	return fmt.Sprintf("in epoch %d, block %s at height %d conflicts with block %s at height %d",
-		e.First.Certified.Header.Epoch, protocol.HashValue(first), first.Height, protocol.HashValue(second), second.Height)
+		e.First.Certified.Header.Epoch, firstHash, firstHeight, protocol.HashValue(second), second.Height)
 }
 
 func getProvedHeader(proof *protocol.HeaderProof) *protocol.Header {

@@ -69,6 +69,20 @@ type ShardReport struct {
 	Held             uint64 `json:"held,string"`
 	Issued           uint64 `json:"issued,string"`
 	Redeemed         uint64 `json:"redeemed,string"`
+	creditedHeight   uint64 // Of the highest header under which another shard has accepted credits or an epoch change.
+}
+
+// CheckForkedShard fails if other shards have accepted a block above the audited tip of shard. The caller knows that shard has
+// forked, so such a block need not descend from that tip.
+func (r *Report) CheckForkedShard(shard protocol.ShardID) error {
+	for _, audited := range r.Shards {
+		if audited.Shard == shard && audited.creditedHeight > audited.Height {
+			return fmt.Errorf("%w: shard %d has forked, and another shard has accepted its block at height %d, above the audited tip at "+
+				"height %d. That block is of the other branch, unless another node of this branch has it", ErrViolation, shard,
+				audited.creditedHeight, audited.Height)
+		}
+	}
+	return nil
 }
 
 // ShardCheck verifies other files of a node against its chain, whose headers belong to the tip.
@@ -201,6 +215,11 @@ func sumSupply(auditors []*shardAuditor, channels []*channel) (*Report, error) {
 		failures = append(failures, audited.compareEnds(), audited.checkBranch())
 		report.InFlight += audited.sent.laterAmount
 		report.CreditedLater += audited.received.laterAmount
+		for index := range report.Shards {
+			if source := &report.Shards[index]; source.Shard == audited.source {
+				source.creditedHeight = max(source.creditedHeight, audited.branch.creditedHeight)
+			}
+		}
 	}
 	if err := errors.Join(failures...); err != nil {
 		return nil, err

@@ -81,6 +81,7 @@ func TestShardsAddUpAtAnyPairOfHeights(t *testing.T) {
 		}, report)
 		require.Equal(t, test.sourceHeight, report.Shards[0].BlockCount)
 		require.Zero(t, report.Shards[0].ExecutedFrom)
+		require.Equal(t, test.creditedLater > 0, report.CheckForkedShard(0) != nil, "a forked source must have every credited block")
 	}
 }
 

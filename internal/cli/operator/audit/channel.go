@@ -96,7 +96,8 @@ func (c *channel) checkBranch() error {
 // sourceBranch checks that the headers which a destination has accepted belong to the audited chain of their source.
 type sourceBranch struct {
 	chain                         *chain.Chain
-	creditErr, acknowledgementErr error // Of the first slice of each kind that failed.
+	creditErr, acknowledgementErr error  // Of the first slice of each kind that failed.
+	creditedHeight                uint64 // Of the highest header with credits or an epoch change.
 }
 
 // checkSlice does nothing on a nil branch.
@@ -105,6 +106,7 @@ func (b *sourceBranch) checkSlice(slice *protocol.Slice) {
 	case b == nil:
 	case len(slice.Entries) > 0 || slice.NextDocument != nil:
 		b.creditErr = cmp.Or(b.creditErr, b.checkHeader(&slice.Source.Header))
+		b.creditedHeight = max(b.creditedHeight, slice.Source.Header.Height)
 	default:
 		b.acknowledgementErr = cmp.Or(b.acknowledgementErr, b.checkHeader(&slice.Source.Header))
 	}
