@@ -1,4 +1,9 @@
 package ledger
 
-// GetResidentWeight returns the part of CountResidentAccounts that stands for extensions.
-func (s *State) GetResidentWeight() int { return s.accounts.pager.residentWeight }
+// GetResidentWeight returns the weight of the resident extensions. It does not read the pager's counter, so that a leak there shows.
+func (s *State) GetResidentWeight() (weight int) {
+	for _, extensions := range s.accounts.extensions {
+		weight += extensions.sumWeights()
+	}
+	return weight
+}

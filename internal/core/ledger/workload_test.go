@@ -30,6 +30,7 @@ type workloadOptions struct {
 	// nonceStride, if not 0, is the distance between a sender's nonces, and no transfer has a payment key.
 	nonceStride    uint64
 	recentKeyCount uint64
+	isVersion2     bool
 }
 
 // workload is the traffic of shard 0. 60% of the transfers have a firm, drawn by a Zipf law, on one side, half have a payment key,
@@ -68,16 +69,17 @@ func newWorkload(options workloadOptions) *workload {
 	return w
 }
 
-// makeBody returns the next block, decoded from one buffer. It is of version 2, for which the expected headers were recorded.
+// makeBody returns the next block, decoded from one buffer.
 func (w *workload) makeBody(t require.TestingT) *protocol.Body {
-	body := protocol.Body{Transactions: w.makeTransfers(0, w.blockSize, w.crossShardShare), IsVersion2: true}
+	body := protocol.Body{Transactions: w.makeTransfers(0, w.blockSize, w.crossShardShare), IsVersion2: w.isVersion2}
 	if creditCount := int(w.crossShardShare * float64(w.blockSize)); creditCount > 0 {
 		if w.source == nil {
 			w.source = w.network.NewState(t, 1)
 			w.source.OmitReceipts()
 		}
 		blockTime := w.source.Head().Header.Time.Add(time.Millisecond)
-		result, err := w.source.Execute(blockTime, &protocol.Body{Transactions: w.makeTransfers(1, creditCount, 1), IsVersion2: true})
+		debits := &protocol.Body{Transactions: w.makeTransfers(1, creditCount, 1), IsVersion2: w.isVersion2}
+		result, err := w.source.Execute(blockTime, debits)
 		require.NoError(t, err)
 		w.source.Commit()
 		channel := result.Version.BuildChannelTable().ProveChannel(0)
@@ -155,22 +157,29 @@ func TestLargeBlocksKeepTheirHeadersOnAnyNumberOfCores(t *testing.T) {
 			accountCount: 5000, blockSize: 1000, senderCount: 40, nonceStride: 1500,
 		},
 	} {
+		require.Equal(t, executeWorkload(t, options, 1), executeWorkload(t, options, 4), "%+v", options)
+		options.isVersion2 = true
 		for _, coreCount := range []int{1, 4} {
-			w := newWorkload(options)
-			gateway, validator := w.network.NewState(t, 0), w.network.NewState(t, 0)
-			validator.OmitReceipts()
-			validator.SetCoreCount(coreCount)
-			gateway.SetCoreCount(coreCount)
-			for range 12 {
-				body := w.makeBody(t)
-				_, err := validator.Execute(validator.Head().Header.Time+2, body)
-				require.NoError(t, err)
-				validator.Rollback()
-				executeBody(t, validator, body)
-				executeBody(t, gateway, body)
-			}
-			require.Equal(t, gateway.Head().Hash, validator.Head().Hash)
-			require.Equal(t, expected, gateway.Head().Hash.String(), "%+v on %d cores", options, coreCount)
+			require.Equal(t, expected, executeWorkload(t, options, coreCount).String(), "%+v on %d cores", options, coreCount)
 		}
 	}
+}
+
+// executeWorkload executes 12 blocks as a gateway and as a validator, and returns the hash of the last header.
+func executeWorkload(t *testing.T, options workloadOptions, coreCount int) protocol.Hash {
+	w := newWorkload(options)
+	gateway, validator := w.network.NewState(t, 0), w.network.NewState(t, 0)
+	validator.OmitReceipts()
+	validator.SetCoreCount(coreCount)
+	gateway.SetCoreCount(coreCount)
+	for range 12 {
+		body := w.makeBody(t)
+		_, err := validator.Execute(validator.Head().Header.Time+2, body)
+		require.NoError(t, err)
+		validator.Rollback()
+		executeBody(t, validator, body)
+		executeBody(t, gateway, body)
+	}
+	require.Equal(t, gateway.Head().Hash, validator.Head().Hash)
+	return gateway.Head().Hash
 }

@@ -342,9 +342,19 @@ func TestOrdersFillThePoolAndTheWindowByTheirCost(t *testing.T) {
 }
 
 func TestManySendersDoNotStarveABusyOne(t *testing.T) {
-	const blockTransactions, firmCount = mempool.MaxBatchTransactions, 4096
 	f := newFixture(t)
 	f.holdWindowAtMaximum()
+	f.requireBusySenderProgress(t, maxWindowCost)
+}
+
+// Most of the burst stays in the fair queue, where the small senders take every fourth turn.
+func TestManySendersDoNotStarveABusyOneWhileTheWindowGrows(t *testing.T) {
+	newFixture(t).requireBusySenderProgress(t, maxWindowCost*4/3)
+}
+
+// requireBusySenderProgress permits maxBurstDelay executed transactions for a burst of maxWindowCost that precedes the busy sender.
+func (f *fixture) requireBusySenderProgress(t *testing.T, maxBurstDelay int) {
+	const blockTransactions, firmCount = mempool.MaxBatchTransactions, 4096
 	f.submitVerified(0, 1, maxWindowCost)
 	f.advanceTime(0)
 	firm, walletCount, executedCount := f.submitVerified(1, 1, firmCount), 0, 0
@@ -355,7 +365,7 @@ func TestManySendersDoNotStarveABusyOne(t *testing.T) {
 		}
 		executedCount += len(f.commitBlock(blockTransactions).Receipts)
 		f.advanceTime(100 * time.Millisecond)
-		require.LessOrEqual(t, executedCount, maxWindowCost+firmCount*4/3+blockTransactions)
+		require.LessOrEqual(t, executedCount, maxBurstDelay+firmCount*4/3+blockTransactions)
 	}
 }
 

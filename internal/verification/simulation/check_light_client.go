@@ -52,11 +52,12 @@ func (s *shard) checkLightClient() {
 	maxAge := drawElement(s.random, shortMaxAge, lightclient.DefaultMaxHeaderAge)
 	now := s.gateways[0].getTime()
 	balance, err := lightclient.VerifyBalance(&view, s.accounts[0].address, checkpoint, now, maxAge)
-	if tip.Header.Height < checkpoint.Height {
-		s.checkFact(TagLightClient, err != nil, "the wallet goes back from height %d to %d", checkpoint.Height, tip.Header.Height)
+	stale, isStale := errors.AsType[*lightclient.StaleError](err)
+	if tip.Header.Height < checkpoint.Height { // A StaleError still gives its balance to the caller.
+		s.checkFact(TagLightClient, err != nil && !isStale,
+			"the wallet goes back from height %d to %d", checkpoint.Height, tip.Header.Height)
 		return
 	}
-	stale, isStale := errors.AsType[*lightclient.StaleError](err)
 	if s.checkBalanceAge(&tip.Header, isStale, now, maxAge); isStale {
 		s.countEvent("stale balance")
 		balance, err = stale.Balance, nil

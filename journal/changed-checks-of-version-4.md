@@ -1,0 +1,54 @@
+# Review of the checks that changed for version 4
+
+This is a model's review of the tests, checkers and CI scripts that changed from 48128eb to d12d1b6. The model wrote none of them. "Read" means that the verdict rests on the difference and the code around it.
+"Ran" names the experiment.
+
+## Still looser
+
+| Check | Finding | Evidence |
+| --- | --- | --- |
+| `TestMovedValidatorsRestartAsUsual`, `validator/duplicates_test.go` | A restarted quorum had to certify within 3 s while its only gateway was cut off. Now one gateway responds, or none is listed. The product changed: a stopped shard [waits for one gateway](bugs/rec-12-undeclared-rollback.md). That prevents a fork, but is less than "a connected quorum certifies within 3 s". | Read. `TestStoppedShardResumesOnceAGatewayReachesOneMember` requires the wait. |
+| `TestManySendersDoNotStarveABusyOne` | It holds the window at its maximum. With the real controller, the busy sender waits for 39,175 transactions against the limit of 32,085. | Ran without the hold. The new `…WhileTheWindowGrows` bounds that case by the fair queue's 4/3, at 40,277. |
+| `TestDeadLeadersCostNoMessagesOnceTheyAreSkipped` | It subtracts the heartbeats of the following leaders, of which there are now two more. With one dead leader a block costs 200 messages, and the limit was 192. Without heartbeats the limit fell to 144, and 140 are sent. | Ran with the total printed. |
+| `TestProvenStallCosts…`, `TestStallPastTheEndOfAnEpoch…` | A phone in a stall dials once more, for its watch, and the mock does not count watches as requests. The counts are exact, and `TestFullGatewaysGetAtMostTwoWatchesFromAPhone` bounds the watches. | Read |
+| `TestLinkedMirrorAddsNoWrite` | Removed with the hard links, so the mirror now costs a write. Its replacements require more durability. | Read |
+| `make check-promises` (new) | `--safety-only` passes a run in which a node exits by itself, a transfer never gets a result, or a timeout prevents every ledger check (`INCOMPLETE`). It also skips `nalora audit` and the health conditions. A node's exit failed it until 1a80193. | Read |
+| `check_staking` of that checker (new) | An executed command may fail with `unavailable:`, and nothing checks that the gateways were down. A false success still fails, and `PAYMENT-KEY` catches a second execution. | Read |
+
+## Made strict again
+
+| Check | Finding | Now | Evidence |
+| --- | --- | --- | --- |
+| `TestPagedStateEqualsAResidentOne`, `TestImportedSnapshotOpensWithoutItsAccounts` | They subtracted the pager's own counter of extension weight, so a leak in that counter cancelled out. | They subtract the weight of the extensions that are resident. | Ran with an eviction that keeps the weight: both passed before, and the first fails now. |
+| The ledger's workload tests | Every workload block was of version 2, so the tests of paging, eviction and core counts ran no block of version 4. | Only the recorded hashes use version 2. Version 4 must agree on 1 and 4 cores too. | Ran |
+| The simulator's "the wallet goes back" | Any error satisfied it, which now included a `StaleError` with the older balance. | That error is a violation. | Ran seeds 1 to 42 |
+
+## As strict, or stricter
+
+| Check | Verdict | Evidence |
+| --- | --- | --- |
+| `.ci/run`, `Makefile`, `check-upgrade` | Stricter: more targets, the model's exhaustive searches, and version 3. `known-issues` fails only on a build error or a mismatch with the README, so an expected failure whose setup breaks is only printed. | Read |
+| `check-races` | Stricter. The timeout doubled, but it was ignored before. | Ran with `--ignore-assertions`: a panic, a hang, a build error and a race exit with 1, and a failed assertion with 0. |
+| The simulator's destroyed block | Stricter: the run used to end there, and now checks the other shards. | Read |
+| Its light client, firms and stops at an unreadable state | Stricter: the age of a balance, midnight, and one stop for each flipped bit. | Read |
+| Its `checkWithdrawal`, `isRestartMarker` | Sound exemptions for new behavior: a notarized view that bypasses the order, and a credit of 0 for a final notice. The first shares `AbandonsView` with the product. | Read |
+| Its profile `reversion` | It takes every 16th seed, with its own checkers, and permits logged errors in the absent node's shard. So 38 of the 40 seeds of `make test` have the ordinary checkers. | Read |
+| Fork tests with `startEmptyGateway` | The same assertions. The fork now needs a gateway without the later blocks. | Read |
+| Seeded bugs | Stricter: 17 more. That of the mirror's link moved to its directory. | Read |
+| The benchmark's `EXACTLY-ONCE` | A debit without a verified credit is undecided instead of a violation. It still violates `LIVENESS`, and a credit that the final balance or the channel lacks violates `EXACTLY-ONCE`. No such run passes. | Read |
+| Its `LIVENESS`, `ISOLATION` and undecided runs | Stricter: a wait within the former allowances passed, and now fails the command. The tests' `ignoreUndecided` accepts only those waits. `ISOLATION` now bounds each transfer. | Read |
+| `TestBurstOfOneSender…`, `TestThreefoldOverload…` | Stricter: 4,096 and 16,384 again. | Ran with a fixed window: both fail. |
+| `TestOrdersFillThePool…`, `TestUnconsumedBatchesFill…` | As strict. They test the upper limits, which need the full window. | Ran without the hold |
+| `TestControlsMatchTheNaiveModel` | As strict. The cap of 200 rounds limits only the search for rare outcomes, of which there is one more. Every round must match. | Read |
+| Upgrade tests | Stricter: version 3, both programs on one payout, and an epoch change. The wallet of version 1 uses the reverse proxy that the changelog of 48128eb prescribed. | Read |
+| The payout model | Stricter: different files race too. It accepts `ErrOpenBatch`, but each row must still be paid exactly once. Its lag stays below `MaxClockError`, so it assumes that bound of `AwaitBalance`. | Read |
+| `TestRejectedRowIsPaidByOnlyOneBatch`, `TestHigherFeeNeedsConsent…` | As strict. The product now refuses more, and sends less. | Read |
+| `TestMisreadAndDisplayedReferences…` | As strict for version 3's debits and for follow-up files. It dropped a misread file as a new batch of version 4, which the command refuses. | Read |
+| `TestAuditFindsDamagedReceipts` | As strict. Its last step removes the index, and a new test covers the case with an index. | Read |
+| `TestFencedMemberFetchesTheNextParent` | As strict | Ran without the fetch: it fails. |
+| Other tests of consensus, the recovery model and the mirror | As strict or stricter: more dead leaders, rules and faults. | Read |
+| `crosscheck`, `TestCursorIsAhead…` | As strict. `TestRemoteRecordMustNotRestOnALaterOrAnotherBlock` has the four removed cases, and two more. | Read |
+| Staking | Stricter. The former expectations remain for blocks of version 3. | Read |
+| `TestReceiptsOfARemovedArchiveHaveNotExpired` | A retention that changes with the upgrade now gives "incomplete" instead of "expired", which claims less. | Read |
+| Eight expected failures that were removed after df4fcc2 | Each has an ordinary test in its place. | Read; of five, only the name of that test |
+| Proxy keys, `lightclient`, the SDK's mocks, `coldstore`, `statesync`, `web/test/fork.js`, messages and signatures | As strict or stricter | Read |
