@@ -56,3 +56,8 @@ In 9 of the 10 failures of faa490a, the validators never all reported `vote_logs
 would have finished. The last run settled 275,240 payments and checked 5,003 verified headers. Recovery took 0.3 to 2.1 s, with a median of 0.9 s.
 
 The simulator's 300 rollback seeds from 3 to 4,787 pass, with the order written on a random validator. So do 3635, 2057555 and 2085235. The test of the resolved fork fails in both its cases without the rule for evidence.
+
+## Trials with a second tier and audits
+
+At 428298c, 100 of 100 ceremony trials and 100 of 100 trials that lose every `data/` passed, with real processes on 4 cores. Each had a second-tier gateway, epochs of 3 s and payments within and between two shards, 335,991 in all.
+No verified balance fell, and the audits of both gateways and of one validator passed after each.

@@ -51,10 +51,10 @@ func (c *Checker) tickBypassCheck(now time.Time) (next time.Time) {
 	return next
 }
 
-// serveBypass responds if this node holds a finalization that record, which may be nil, skips. A node that the order names as lost
+// serveBypass responds if this node holds a finalization that record skips. A node that the order names as lost
 // held those before the order, so it responds only once the shard has continued.
 func (c *Checker) serveBypass(requester peer.ID, record *orderRecord) {
-	if record == nil || record.Shard != c.shard || (slices.Contains(record.LostNodes, c.config.Self) && !record.isRevoked() &&
+	if record.Shard != c.shard || (slices.Contains(record.LostNodes, c.config.Self) && !record.isRevoked() &&
 		!c.isOwnMember(c.config.Self)) {
 		return
 	}

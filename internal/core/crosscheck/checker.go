@@ -1,6 +1,7 @@
 package crosscheck
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -205,8 +206,8 @@ func (c *Checker) dispatchMessage(now time.Time, from peer.ID, shard protocol.Sh
 		err = c.recordOutboxProof(shard, received.outboxProof)
 	case !received.isRequest:
 		err = c.handleResponse(now, from, shard, received)
-	case shard == c.shard && received.isRevocationRequest && received.affectedShard == c.shard:
-		c.serveBypass(from, record)
+	case shard == c.shard && received.isRevocationRequest && received.affectedShard == c.shard && received.order != nil:
+		c.serveBypass(from, cmp.Or(record, newOrderRecord(received.order))) // The union may have replaced the keys that approved it.
 	case shard == c.shard && received.isRevocationRequest:
 		c.passOnRevocation(from, record, received.affectedShard)
 	case received.order != nil && received.isRevocationRequest:

@@ -3,6 +3,7 @@ package simulation
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/consensus"
@@ -203,6 +204,12 @@ func (r *reversion) rollBackShards() {
 func (r *reversion) reachStep(step returnStep) {
 	if r.reconnectNode != nil && step >= r.returnStep {
 		r.logEvent("%s returns at step %d", r.absent, step)
+		if r.mayLoseData() && r.random.IntN(2) == 0 {
+			r.countEvent("return with only a vote log")
+			r.absent.restartProcess(time.Millisecond)
+			r.absent.loseDisk(diskEmptyData)
+			requireSuccess(r.absent.disk.memory.RemoveAll(mirrorDirectory))
+		}
 		r.reconnectNode()
 		r.reconnectNode = nil
 	}
@@ -250,6 +257,8 @@ func (r *reversion) recoverShard(s, stalled *shard) {
 			r.countEvent("unused restart order")
 			s.restartWithOrder(writeOrder(), participants[:2]...)
 			r.RunFor(time.Second)
+		} else if r.random.IntN(3) == 0 {
+			r.interruptCeremony(s, writeOrder(), participants)
 		}
 		r.reachStep(stepPartOrder)
 		r.RunFor(2 * time.Second)
@@ -257,6 +266,33 @@ func (r *reversion) recoverShard(s, stalled *shard) {
 			r.holdCeremony(s, writeOrder(), participants)
 		}
 	}
+}
+
+// interruptCeremony restarts the other participants without order as soon as one has signed it.
+func (r *reversion) interruptCeremony(s *shard, order *ceremony.Order, participants []*host) {
+	r.branches.orders[s.id] = append(r.branches.orders[s.id], order)
+	s.restartWithOrder(order, participants...)
+	hasSigned := func(h *host) bool {
+		return h.process != nil && slices.ContainsFunc(h.process.replica.ListConditions(h.getTime()), func(condition health.Condition) bool {
+			return strings.Contains(condition.Message, "has signed, and waits")
+		})
+	}
+	if r.RunUntil(5*time.Second, func() bool { return slices.ContainsFunc(participants, hasSigned) }) {
+		r.countEvent("partly signed restart order")
+		s.restartWithOrder(nil, slices.DeleteFunc(slices.Clone(participants), hasSigned)...)
+		r.RunFor(2 * time.Second)
+	}
+}
+
+// mayLoseData reports whether the absent node can return with nothing but its vote log. That stops the shard if the order names a
+// closing block, which is the known issue OrderNamesAClosingBlock.
+func (r *reversion) mayLoseData() bool {
+	order := r.branches.certifiedOrders[r.absent.shard.id]
+	if order == nil || r.absent.isGateway() {
+		return false
+	}
+	block := r.branches.blocks[order.BlockHash]
+	return block != nil && (order.BlockView == 0 || !block.Version.Header.IsClosing())
 }
 
 func (r *reversion) holdCeremony(s *shard, order *ceremony.Order, participants []*host) {
