@@ -272,10 +272,11 @@ func (r *reversion) recoverShard(s, stalled *shard) {
 func (r *reversion) interruptCeremony(s *shard, order *ceremony.Order, participants []*host) {
 	r.branches.orders[s.id] = append(r.branches.orders[s.id], order)
 	s.restartWithOrder(order, participants...)
+	isSignature := func(condition health.Condition) bool {
+		return strings.Contains(condition.Message, "has signed, and waits")
+	}
 	hasSigned := func(h *host) bool {
-		return h.process != nil && slices.ContainsFunc(h.process.replica.ListConditions(h.getTime()), func(condition health.Condition) bool {
-			return strings.Contains(condition.Message, "has signed, and waits")
-		})
+		return h.process != nil && slices.ContainsFunc(h.process.replica.ListConditions(h.getTime()), isSignature)
 	}
 	if r.RunUntil(5*time.Second, func() bool { return slices.ContainsFunc(participants, hasSigned) }) {
 		r.countEvent("partly signed restart order")
