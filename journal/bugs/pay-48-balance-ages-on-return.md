@@ -8,4 +8,7 @@
 
 **Cost.** A read that takes over 1 s needs a header of at most 9 s.
 
-**Test.** `TestSlowReadLeavesTimeForItsCaller` in `lightclient`. The large wake-up needs 32 cores, and was not repeated. One with a single shard on 3 cores held, but its reads were not slow: the longest gap between the check and the recorder was 23 ms.
+**Test.** `TestSlowReadLeavesTimeForItsCaller` in `lightclient`.
+
+**The case** is `scenarios/wake-crowd.toml` with `GOMAXPROCS=32` on 3 cores, which starves 2,048 wallets at a time. In one run each, 48128eb violated `LIGHT-CLIENT` 91 times, first at 13.0 s, and the fixed build held it.
+Of 10,000 wallets, 6,203 and 8,312 got a balance. With `GOMAXPROCS=3` both builds hold it.
