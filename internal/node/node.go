@@ -181,7 +181,7 @@ func (n *Node) Run(ctx context.Context, role Role) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { n.watchConfig(ctx) })
 	tasks.Go(func() { n.refreshSeeds(ctx) })
-	tasks.Go(func() { n.Budget.Run(ctx) })
+	tasks.Go(func() { n.Budget.Run(ctx, n.observed.EstimateUnwrittenBytes) })
 	if n.Archive != nil {
 		n.createArchiver(role.Receipts)
 		tasks.Go(func() { n.archiver.Run(ctx) })

@@ -6,7 +6,10 @@
 
 **How it showed.** On a machine with a load average of 92, gateways with a budget of 512 MiB stored 430, 457 and 489 MiB. None logged `disk_budget_reached`, which is due at 427.
 
-**Cause.** It was found by reading, since that run's samples are lost. The pause after a measurement of the directory was 20 times its duration, up to 10 s. On a starved node the duration is mostly a wait for a core,
+**Cause.** A warning is logged once it has lasted 5 s, and this one lasts from a peak until the next deletion. [Repeated runs](liv-16-archive-latency.md) had such peaks with no line in any log. The status and the metrics
+have no such delay. The search found two real faults: [a checkpoint that exceeded the reserve](checkpoint-exceeds-the-reserve.md), and by reading the following one.
+
+The pause after a measurement of the directory was 20 times its duration, up to 10 s. On a starved node the duration is mostly a wait for a core,
 so the budget was checked least when the archiver was furthest behind. At that run's rate a gateway writes about 20 MiB a second, and the reserve has 85.
 
 **Fix.** The pause is also at most the time in which 128 MiB a second would reach the reserve, or fill half of it. Near a budget of 512 MiB that is 333 ms.

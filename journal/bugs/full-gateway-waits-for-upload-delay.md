@@ -21,7 +21,7 @@
 - Every node lists the archive before an upload, and so adopts that end.
 - If a longer segment was there first, the gateway's next one ends with it, so both series agree again. Searches skip a segment that lies within another, and a key's search no longer takes a containing segment for an earlier one.
 - A seeded test of three nodes found one more stall: a segment that ended with the tip was never released. A node at its reserve now releases it up to the tip.
-- A segment below 1/32 of the budget is not ended. Half of the reserve is 1/12, so a gateway that is exhausted with such a segment would be at its reserve without it too.
+- A segment below 1/32 of the budget is not ended. The two thresholds are at least 1/24 apart, unless the budget exceeds 48 GiB, so a gateway that is exhausted with such a segment would be at its reserve without it too.
 
 **Rejected.** Taking blocks until the segment ends exceeds the budget by up to 60 MiB. Shorter segments for everybody cost names and requests, and a large state can leave less room than any fixed size.
 

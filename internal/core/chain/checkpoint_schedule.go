@@ -176,6 +176,7 @@ func (c *Chain) advanceCheckpoint(now time.Time) {
 	if !m.checkpoint.isIdle(now) {
 		return
 	}
+	c.updateUnwrittenBytes()
 	if c.Tip() != nil && c.savedRevision.Load() >= m.dueRevision {
 		if m.snapshot == nil && c.isSnapshotDue() {
 			m.snapshot = c.beginSnapshot()
@@ -203,6 +204,20 @@ func (c *Chain) advanceCheckpoint(now time.Time) {
 			m.checkpoint.nextAt = now.Add(checkpointStepInterval)
 		}
 	})
+}
+
+// EstimateUnwrittenBytes returns what the running or the next snapshot has yet to write. It cannot wait for room, because the deletion
+// of blocks depends on it. It is safe off the loop.
+func (c *Chain) EstimateUnwrittenBytes() uint64 { return c.unwrittenSnapshotBytes.Load() }
+
+// updateUnwrittenBytes must not run during a step of a checkpoint.
+func (c *Chain) updateUnwrittenBytes() {
+	m := &c.maintenance
+	byteCount := max(c.GetCommitted().CountAccounts()*accountBytes, m.lastSnapshot.bytes)
+	if m.snapshot != nil && m.snapshot.writer.segments != nil {
+		byteCount -= min(byteCount, m.snapshot.writer.segments.GetEnd())
+	}
+	c.unwrittenSnapshotBytes.Store(byteCount)
 }
 
 // finishStep clears *slot unless its job needs another step.

@@ -22,6 +22,9 @@ const (
 	// The last 1/reserveDivisor of the budget, up to maxReserveBytes, is for transfers in flight and the next checkpoint.
 	reserveDivisor  = 6
 	maxReserveBytes = 8 << 30
+	// A larger checkpoint adds to the reserve, but counts for at most 1/maxCheckpointDivisor of the budget. Otherwise a budget without
+	// room for two would stop the node for good.
+	maxCheckpointDivisor = 4
 
 	// Measurements are minPause apart. They take at most 1/pauseFactor of the time, unless maxBytesPerSecond could pass a threshold unseen.
 	minPause          = 250 * time.Millisecond
@@ -39,19 +42,30 @@ const (
 type Usage struct {
 	UsedBytes, BudgetBytes uint64
 	BytesPerSecond         float64 // The recent growth, or zero.
+	CheckpointBytes        uint64  // What the running or the next checkpoint has yet to write.
 }
 
 func (u Usage) String() string {
 	return fmt.Sprintf("it uses %d of %d MiB", u.UsedBytes>>20, u.BudgetBytes>>20)
 }
 
-func (u Usage) getReserveBytes() uint64 { return min(u.BudgetBytes/reserveDivisor, maxReserveBytes) }
+func (u Usage) getBaseReserveBytes() uint64 {
+	return min(u.BudgetBytes/reserveDivisor, maxReserveBytes)
+}
+
+// computeReserveBytes returns the base reserve divided by divisor. Half of that remains after the checkpoint.
+func (u Usage) computeReserveBytes(divisor uint64) uint64 {
+	baseBytes := u.getBaseReserveBytes() / divisor
+	return max(baseBytes, baseBytes/2+min(u.CheckpointBytes, u.BudgetBytes/maxCheckpointDivisor))
+}
+
+func (u Usage) getReserveBytes() uint64 { return u.computeReserveBytes(1) }
 
 // IsReached reports whether only the reserve remains.
 func (u Usage) IsReached() bool { return u.UsedBytes+u.getReserveBytes() >= u.BudgetBytes }
 
-// IsExhausted reports whether half of the reserve is used too.
-func (u Usage) IsExhausted() bool { return u.UsedBytes+u.getReserveBytes()/2 >= u.BudgetBytes }
+// IsExhausted reports whether half of the reserve is used too, apart from the room of a large checkpoint.
+func (u Usage) IsExhausted() bool { return u.UsedBytes+u.computeReserveBytes(2) >= u.BudgetBytes }
 
 // ComputeRemainingSeconds returns the time until IsReached holds, which is infinite without growth.
 func (u Usage) ComputeRemainingSeconds() float64 {
@@ -73,7 +87,9 @@ type Monitor struct {
 	directory    string
 	maxBytes     uint64
 	older, newer sample
-	usage        atomic.Pointer[Usage]
+	// checkpointBytes becomes Usage.CheckpointBytes.
+	checkpointBytes uint64
+	usage           atomic.Pointer[Usage]
 
 	// recordedBytes is the sum of all recorded writes, and measuredBytes that of those that usage includes for certain.
 	recordedBytes, measuredBytes atomic.Uint64
@@ -113,8 +129,8 @@ func (m *Monitor) HasRoomWithReserve(byteCount uint64) bool {
 	return !m.projectUsage(byteCount).IsExhausted()
 }
 
-// Run measures until ctx ends.
-func (m *Monitor) Run(ctx context.Context) {
+// Run measures until ctx ends. getCheckpointBytes returns Usage.CheckpointBytes.
+func (m *Monitor) Run(ctx context.Context, getCheckpointBytes func() uint64) {
 	for pause := minPause; ; {
 		select {
 		case <-ctx.Done():
@@ -122,6 +138,7 @@ func (m *Monitor) Run(ctx context.Context) {
 		case <-time.After(pause):
 		}
 		startedAt := time.Now()
+		m.checkpointBytes = getCheckpointBytes()
 		_ = m.measureUsage(startedAt) // The previous measurement stays. Writes report a failing disk.
 		pause = m.GetUsage().computePause(time.Since(startedAt))
 	}
@@ -130,7 +147,7 @@ func (m *Monitor) Run(ctx context.Context) {
 // computePause returns the time until the next measurement, after one that took duration. On a busy machine that is mostly a wait for
 // a core or the disk, during which the directory grows as fast as ever.
 func (u Usage) computePause(duration time.Duration) time.Duration {
-	roomBytes := max(u.BudgetBytes-min(u.BudgetBytes, u.UsedBytes+u.getReserveBytes()), u.getReserveBytes()/2)
+	roomBytes := max(u.BudgetBytes-min(u.BudgetBytes, u.UsedBytes+u.getReserveBytes()), u.getBaseReserveBytes()/2)
 	fillSeconds := min(float64(roomBytes)/maxBytesPerSecond, maxPause.Seconds())
 	return max(minPause, min(pauseFactor*duration, time.Duration(fillSeconds*float64(time.Second))))
 }
@@ -143,7 +160,7 @@ func (m *Monitor) measureUsage(now time.Time) error {
 		return err
 	}
 	usage := Usage{UsedBytes: usedBytes, BudgetBytes: (usedBytes + disk.AvailBytes) / freeSpaceDivisor * (freeSpaceDivisor - 1)}
-	if m.maxBytes > 0 {
+	if usage.CheckpointBytes = m.checkpointBytes; m.maxBytes > 0 {
 		usage.BudgetBytes = min(usage.BudgetBytes, m.maxBytes)
 	}
 	if current := (sample{now, usedBytes}); m.older.at.IsZero() {

@@ -88,3 +88,16 @@ func TestSlowMeasurementDoesNotPostponeTheNextPastTheReserve(t *testing.T) {
 	require.Equal(t, maxPause, Usage{UsedBytes: 2 << 40, BudgetBytes: 1 << 40}.computePause(time.Second))
 	require.Equal(t, 2*time.Second, Usage{BudgetBytes: 1 << 62}.computePause(100*time.Millisecond))
 }
+
+func TestReserveHasRoomForALargeCheckpoint(t *testing.T) {
+	for checkpointBytes, thresholds := range map[uint64][2]uint64{
+		50: {1000, 1100}, 100: {1000, 1050}, 250: {850, 900}, 900: {800, 850},
+	} {
+		for index, hasCrossed := range []func(Usage) bool{Usage.IsReached, Usage.IsExhausted} {
+			usage := Usage{UsedBytes: thresholds[index], BudgetBytes: 1200, CheckpointBytes: checkpointBytes}
+			require.True(t, hasCrossed(usage), "%+v", usage)
+			usage.UsedBytes--
+			require.False(t, hasCrossed(usage), "%+v", usage)
+		}
+	}
+}
