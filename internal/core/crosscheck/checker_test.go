@@ -111,7 +111,8 @@ func TestOnlyAValidHigherHeaderOfAKnownPeerIsObserved(t *testing.T) {
 func TestOnlyValidEvidenceHalts(t *testing.T) {
 	f := newFixture(t, 1)
 	buildEvidence := func(first, second *protocol.CertifiedHeader) *message {
-		return &message{evidence: &Evidence{First: protocol.HeaderProof{Certified: *first}, Second: protocol.HeaderProof{Certified: *second}}}
+		evidence := &Evidence{First: protocol.HeaderProof{Certified: *first}, Second: protocol.HeaderProof{Certified: *second}}
+		return &message{evidence: evidence}
 	}
 	own, other := f.Reference.CertifyHeight(2), f.branch.CertifyHeight(2)
 	require.NoError(t, f.receiveMessage(gatewayID, &message{isRequest: true, header: own}))

@@ -69,7 +69,8 @@ func TestSnapshotOfAnotherBranchRevealsTheFork(t *testing.T) {
 }
 
 func TestNodeThatHasDeletedTheConflictingBlockProvesTheFork(t *testing.T) {
-	holder := newFixtureWithChain(t, 1, chain.Config{Limits: chain.Limits{CheckpointBlocks: 4, SegmentBytes: 1}, Retention: time.Nanosecond})
+	limits := chain.Limits{CheckpointBlocks: 4, SegmentBytes: 1}
+	holder := newFixtureWithChain(t, 1, chain.Config{Limits: limits, Retention: time.Nanosecond})
 	for height := uint64(4); holder.GetFirstHeight() <= 2; height++ {
 		require.Less(t, height, uint64(50))
 		chaintest.AppendTransfers(holder.Reference, 0, 1)
