@@ -25,3 +25,8 @@ block was a closing one, and the next slice began with a transfer.
 **Cost.** A third kind of notice in version 4. Each ceremony gives the union account of every other shard a credit of 0 without a debit receipt. At the first boundary after an order, slices of the next epoch wait until the closing slice is final.
 
 **Tests.** `TestFutureSliceOfAnAbandonedEpochIsNotCredited`, whose two cases both fail without the fix, and `TestRestartNoticeAppendsOneMarkerBeforeTheTransfers`.
+
+## The promise check took markers for violations
+
+**Found by** an independent test of this fix. `scripts/promise-check` reported a credit without a debit after every ceremony. It now counts a credit of 0 with nonce 0 between two union accounts as an entry of that outbox,
+whose Merkle root must still match. The scenario `ceremony_all_vote_logs` shows it.

@@ -420,9 +420,14 @@ class Checker:
         """Match the final statements with the transfers that were sent, and with the certified channels."""
         entries: dict[bytes, list[Receipt]] = defaultdict(list)
         outboxes: dict[tuple[int, int], list[Receipt]] = defaultdict(list)
+        union_accounts = {parse_address(shard["union_account"]) for shard in self.events["genesis"][0]["genesis"]["shards"]}
         for entry in itertools.chain.from_iterable(self.statements.values()):
-            if (entry.kind in (CREDIT, *SENDER_RECEIPT_KINDS)
-                    and entry.operation in (TRANSFER_KIND, CANCEL_KIND, IMPORT_KIND)):
+            if (entry.kind, entry.amount, entry.nonce) == (CREDIT, 0, 0) and {entry.account, entry.counterparty} <= union_accounts:
+                # A restart marker has an outbox entry, but no debit receipt.
+                outboxes[get_shard(entry.counterparty), get_shard(entry.account)].append(
+                    entry._replace(account=entry.counterparty, counterparty=entry.account))
+            elif (entry.kind in (CREDIT, *SENDER_RECEIPT_KINDS)
+                  and entry.operation in (TRANSFER_KIND, CANCEL_KIND, IMPORT_KIND)):
                 entries[entry.transaction_id].append(entry)
                 if entry.kind == DEBIT:
                     outboxes[get_shard(entry.account), get_shard(entry.counterparty)].append(entry)
