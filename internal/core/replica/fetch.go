@@ -98,6 +98,9 @@ func (f *fetcher) sendWithinBudget(now time.Time, to peer.ID, topic peer.Topic, 
 }
 
 func (f *fetcher) handle(now time.Time, from peer.ID, payload []byte) error {
+	if reply := new(blockReplyHeader); codec.Decode(payload, reply) == nil && f.blocks[reply.hash] == nil {
+		return nil // Decoding would hash up to 32 MiB of transactions on the event loop.
+	}
 	var message FetchMessage
 	if err := codec.Decode(payload, &message); err != nil {
 		return err

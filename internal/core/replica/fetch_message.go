@@ -61,3 +61,16 @@ func (m *FetchMessage) Code(c *codec.Codec) {
 		c.Failf("unknown fetch message kind %d", m.Kind)
 	}
 }
+
+// blockReplyHeader decodes a FetchBlockReply without its blocks, and refuses every other kind.
+type blockReplyHeader struct{ hash protocol.Hash }
+
+func (h *blockReplyHeader) Code(c *codec.Codec) {
+	var kind FetchKind
+	c.Tag(tagFetch)
+	if c.Uint8((*uint8)(&kind)); kind != FetchBlockReply {
+		c.Failf("fetch message has the kind %d, expected %d", kind, FetchBlockReply)
+	}
+	h.hash.Code(c)
+	c.Alias(new([]byte), len(c.Buffer()))
+}

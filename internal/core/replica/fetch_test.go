@@ -110,3 +110,14 @@ func TestFaultyLeadersDoNotDelayTheFetchOfAnEndorsedBatch(t *testing.T) {
 		require.Equal(t, stepAt.Sub(now) == retry.MinTimeout, isHolderAsked, "after %s", stepAt.Sub(now))
 	}
 }
+
+func TestUnrequestedBlockReplyIsNotDecoded(t *testing.T) {
+	f, _, now := newTestFetcher()
+	transaction := protocol.TransactionContent{Amount: 1}.Sign(protocol.NewPrivateKey([32]byte{1}))
+	block := &protocol.Block{Body: protocol.Body{Transactions: slices.Repeat([]*protocol.Transaction{transaction}, 2048)}}
+	payload := codec.Encode(&FetchMessage{Kind: FetchBlockReply, Hash: protocol.Hash{7}, Blocks: []*protocol.Block{block}})
+	truncated := payload[:len(payload)-1] // Only decoding can notice that.
+	require.NoError(t, f.handle(now, peer.ID{1}, truncated))
+	f.blocks[protocol.Hash{7}] = new(blockFetch)
+	require.ErrorIs(t, f.handle(now, peer.ID{1}, truncated), codec.ErrMalformed)
+}
