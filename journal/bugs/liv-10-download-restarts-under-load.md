@@ -10,5 +10,16 @@
 
 **Tests.** `TestSnapshotDownloadOutlastsAnyLoad`. `TestServedSnapshotFreesWhatItHasServedAndEndsAtItsLimit` now runs without room on the disk.
 
-**What remains.** The fall of the rate under lasting overload was seen with 13 to 25 one-core validators, and [may be the disk's limit](../one-machine.md#long-overload). It was not reproduced or changed.
-A member that executes more slowly than the quorum still takes one snapshot after another while the overload lasts.
+## The fall of the rate: not reproduced
+
+It was seen with 13 to 25 one-core validators, and by half with [two networks on one disk](../one-machine.md#long-overload). `scenarios/overload.toml` ran once in each size, with one gateway and 30,000 accounts. All processes shared three cores.
+
+| Validators, commit | Offered | Thousands settled per second, in periods of 5 s | Cores | Recovery |
+| --- | --- | --- | --- | --- |
+| 4, c7d08b72 | 90,000/s for 60 s | 69 74 89 90 81 86 76 75 79 74 75 72 78 | 90 to 96% busy | 689,000 waiting transfers drained in 9 s |
+| 7, 0c23c3c4 | 140,000/s for 40 s | 50 60 53 54 59 62 64 50 61 64 72 61 67 61 58 52 50 44 53 | 96 to 99% busy | 3.0 million drained within 55 s |
+
+Every transfer settled, and no gap between blocks exceeded 0.52 s. In the second run no node began a snapshot. CPU time limited both runs, and the rate had no step downwards.
+They do not show what a disk at its limit does, or validators that each saturate a core. Nothing fails here, so there is no expected failure.
+
+**What remains.** A member that executes more slowly than the quorum still takes one snapshot after another while the overload lasts.

@@ -32,6 +32,7 @@ var mutations = []mutation{
 		"certificate signatures unchecked", TagThreshold, "internal/core/consensus/certificates.go",
 		"len(e.config.FindInvalidSignatures(items)) > 0", "len(items) == 0",
 	},
+	{"balance age unchecked", TagLightClient, "lightclient/balance.go", "age > maxAge {", "age > 100*maxAge {"},
 	{"no fence", TagFinality, "internal/core/consensus/recovery.go", "GetFirstView(GetTerm(probedView)+fenceTerms)-1", "0"},
 	{"fence one term too low", TagFinality, "internal/core/consensus/recovery.go", "const fenceTerms = 2", "const fenceTerms = 1"},
 	{
