@@ -29,3 +29,16 @@
 
 **Tests.** `TestGatewayKeepsPayingWithoutRoomForAWholeSegment`, `TestGatewayAtItsBudgetEndsItsOpenSegment`, `TestOtherNodesAdoptAnEarlyEnd`, `TestEarlyEndsWithinArchivedSegmentsHideNoReceipt` and
 `TestNodesWithRandomLagsAndBudgetsArchiveEverything`.
+
+## Blocks above the checkpoint filled the budget
+
+**Found by** an independent test of that fix. A gateway with 95 of 128 MiB of permanent data stopped for good, with 13.5 MiB of archived blocks and a previous checkpoint.
+
+**Cause.** Only further blocks made a checkpoint due, and a restart needs the blocks since the previous one.
+
+**Fix.** A node at its reserve drops the previous checkpoint if that keeps released blocks. It writes a new one if that frees a quarter of the usual interval, which is 1/64 of a small budget.
+
+**Cost.** Such a node writes up to four times as many checkpoints, and needs a peer's snapshot if it finds its only one damaged.
+
+**Test.** `TestNodeAtItsBudgetDeletesReleasedBlocksWithoutANewBlock`.
+In one run of the case on real processes, the gateway followed its shard again. With so little room it still reported `disk_budget_reached`, and so refused transfers.

@@ -32,6 +32,9 @@ func (c *Chain) startRelease(now time.Time) {
 	if c.config.Archive == nil || !c.maintenance.release.isIdle(now) {
 		return
 	}
+	if !c.config.Budget.HasRoom(0) {
+		c.reclaimReplayedBlocks()
+	}
 	stored := c.manifest.Load()
 	boundary := retentionBoundary{height: min(c.config.Archive.GetReleasedHeight(), stored.restart.header.Height+1)}
 	if boundary.height <= stored.firstHeight {
@@ -50,6 +53,20 @@ func (c *Chain) startRelease(now time.Time) {
 			c.updateManifest(true, func(next *manifest) { c.applyRetention(next, boundary) })
 		}
 	})
+}
+
+// reclaimReplayedBlocks frees the released blocks that only a restart needs, for a node that may get no further block. It drops the
+// fallback checkpoint, and asks for a new one if that frees at least a quarter of the usual interval.
+func (c *Chain) reclaimReplayedBlocks() {
+	stored, releasedHeight := c.manifest.Load(), c.config.Archive.GetReleasedHeight()
+	fallback := &c.saved[fallbackManifest].Load().restart
+	if id := stored.restart.id; fallback.id != id && stored.soleCheckpointID != id && releasedHeight > fallback.header.Height+1 {
+		c.updateManifest(true, func(next *manifest) { next.soleCheckpointID = next.restart.id })
+	}
+	if firstHeight := stored.restart.header.Height + 1; releasedHeight > max(firstHeight, c.maintenance.dueHeight+1) &&
+		c.EstimateBytesFrom(firstHeight) >= c.EstimateBytesFrom(releasedHeight)+c.config.Limits.CheckpointBytes/4 {
+		c.maintenance.dueHeight = min(releasedHeight-1, c.GetCommitted().Header.Height)
+	}
 }
 
 // ReadAnyBlock is ReadBlock, but takes a block that the node does not store from Config.Archive.

@@ -26,7 +26,7 @@ type checkpointSchedule struct {
 	// changes holds the modifications since newest. It and newestPaged are nil if newest is plain, and so cannot be extended.
 	changes     *ledger.ChangeSet
 	newestPaged *pagedCheckpoint
-	dueHeight   uint64 // ExpireBlocks needs a checkpoint at or above it.
+	dueHeight   uint64 // The deletion of blocks needs a checkpoint at or above it.
 }
 
 // snapshotMark is what the next snapshot is scheduled from.

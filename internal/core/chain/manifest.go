@@ -29,7 +29,7 @@ type manifest struct {
 	encoded  []byte // Only of a saved manifest.
 	// requiredRevision must be saved before a vote, because the block log is unreadable without it.
 	requiredRevision uint64
-	// soleCheckpointID, unless zero, is a checkpoint that keeps no fallback, because a download needs the space.
+	// soleCheckpointID, unless zero, is a checkpoint that keeps no fallback, because the disk budget needs the space.
 	soleCheckpointID uint64
 	garbage          garbage
 }
