@@ -91,9 +91,10 @@ func (c *Checker) ListRestartedShards(blockTime protocol.Timestamp) (shards []pr
 }
 
 // mayHoldRevertedCredit cannot rely on blockTime alone, which can be ahead of the order of record. A credited header from after the
-// order shows a valid inbox. So does this validator's recovery, which needs a block that a quorum has voted for since its start.
+// order shows a valid inbox. So does this validator's recovery, which needs a block that a quorum has voted for since its start,
+// and a revocation from before that start.
 func (c *Checker) mayHoldRevertedCredit(record *orderRecord, blockTime protocol.Timestamp) bool {
-	isProved := getViewPosition(c.credited[record.Shard]).view >= record.view || c.config.IsRecovered()
+	isProved := getViewPosition(c.credited[record.Shard]).view >= record.view || c.config.IsRecovered() || record.isRevocationSaved
 	return (blockTime < record.IssuedAt || !isProved) && !record.isRevoked()
 }
 

@@ -6,7 +6,8 @@ import (
 )
 
 // Headers are compared only within one epoch, which a returning node and its shard need not share. So a node whose tip an order
-// would revert asks for a finalization of the order's epoch. One above the order's view proves that the order has taken effect.
+// would revert asks for a finalization of the order's epoch. One above the order's view proves that this order or a later one has
+// taken effect. A later order can keep the tip, so within that epoch the node halts only for a header that conflicts with it.
 
 // findRevertingOrder returns the newest order of this shard that is newer than the tip, and names an earlier block, or nil.
 func (c *Checker) findRevertingOrder() *orderRecord {
@@ -19,14 +20,14 @@ func (c *Checker) findRevertingOrder() *orderRecord {
 func (c *Checker) requestRestartProof() {
 	if record := c.findRevertingOrder(); record != nil && c.evidence == nil {
 		for _, id := range c.listLocalPeers() {
-			c.sendMessage(id, &message{isRequest: true, epoch: record.Epoch, order: record.Order})
+			c.sendMessage(id, &message{isRequest: true, epoch: record.Epoch, order: record.Order, header: c.config.Chain.Tip()})
 		}
 	}
 }
 
-// checkRestartProof halts this node if shown, which may be nil, proves that its tip is abandoned.
-func (c *Checker) checkRestartProof(source peer.ID, shown *protocol.CertifiedHeader) {
-	record := c.findRevertingOrder()
+// checkRestartProof halts this node if response proves that its tip is abandoned.
+func (c *Checker) checkRestartProof(source peer.ID, response *message) {
+	record, shown, tip := c.findRevertingOrder(), response.header, c.config.Chain.Tip()
 	if record == nil || shown == nil || shown.Header.Epoch != record.Epoch || shown.Certificate.Vote.View < record.view {
 		return
 	}
@@ -34,8 +35,15 @@ func (c *Checker) checkRestartProof(source peer.ID, shown *protocol.CertifiedHea
 	c.runForPeer(source, func() {
 		last := c.readLastHeader(record.Epoch)
 		committee, err := c.config.Chain.ReadCommittee(record.Epoch)
-		if err == nil && record.isBypassedBy(last) && shown.Verify(c.network, &committee.Document) == nil {
-			evidence = &Evidence{First: protocol.HeaderProof{Certified: *last}, Second: protocol.HeaderProof{Certified: *shown}}
+		if err != nil || !record.isBypassedBy(last) || shown.Verify(c.network, &committee.Document) != nil {
+			return
+		}
+		found := &Evidence{First: protocol.HeaderProof{Certified: *shown}, Second: protocol.HeaderProof{Certified: *last}}
+		if shown.Header.Height > last.Header.Height {
+			found.deletedAncestor = response.ancestor
+		}
+		if tip.Header.Epoch > record.Epoch || found.verifyFork(c.network, &committee.Document) == nil {
+			evidence = found
 		}
 	}, func() {
 		if evidence != nil && c.evidence == nil {

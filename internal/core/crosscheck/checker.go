@@ -268,6 +268,9 @@ func (c *Checker) respondToOwnShard(now time.Time, requester peer.ID, request *m
 	c.runForPeer(requester, func() {
 		if change, err := c.config.Chain.ReadEpochChange(request.epoch); err == nil {
 			response.header = &change.Closing
+			if request.order != nil && request.header != nil { // See checkRestartProof. A lower closing header needs no proof.
+				response.ancestor, _ = c.proveHash(request.header.Header.Height, response.header)
+			}
 		}
 		c.sendMessage(requester, response)
 	}, func() {})

@@ -86,12 +86,19 @@ func (c *Checker) proveOwnBlock(evidence *Evidence, tip *protocol.CertifiedHeade
 	if evidence.First, err = c.config.Chain.ProveHeader(height, tip); !errors.Is(err, chain.ErrUnavailable) {
 		return err
 	}
-	ancestor := new(hashProof)
-	evidence.First, evidence.deletedAncestor = protocol.HeaderProof{Certified: *tip}, ancestor
-	if ancestor.hash, err = c.config.Chain.ReadHeaderHash(height); err == nil {
-		ancestor.proof, err = c.config.Chain.ProveHistory(height, tip.Header.Height)
-	}
+	evidence.First = protocol.HeaderProof{Certified: *tip}
+	evidence.deletedAncestor, err = c.proveHash(height, tip)
 	return err
+}
+
+// proveHash runs off the loop. It returns nil with an error.
+func (c *Checker) proveHash(height uint64, under *protocol.CertifiedHeader) (*hashProof, error) {
+	hash, hashErr := c.config.Chain.ReadHeaderHash(height)
+	proof, proofErr := c.config.Chain.ProveHistory(height, under.Header.Height)
+	if err := errors.Join(hashErr, proofErr); err != nil {
+		return nil, err
+	}
+	return &hashProof{hash, proof}, nil
 }
 
 // handleEvidence ignores evidence of another epoch, since the keys of a past one may have leaked. A halted peer repeats its

@@ -13,6 +13,7 @@ import (
 var (
 	tagMessage    = codec.Tag{Domain: "WM", Version: 2}
 	tagEvidence   = codec.Tag{Domain: "WF", Version: 1}
+	tagRevocation = codec.Tag{Domain: "WR", Version: 1}
 	messagePrefix = encodeTag(tagMessage)
 )
 
@@ -59,6 +60,8 @@ type message struct {
 	// outboxRequest and outboxProof pass between shards, and are about the outbox of the responder.
 	outboxRequest *outboxRequest
 	outboxProof   *OutboxProof
+	// ancestor proves, under a closing header, the responder's block at the height of the requester's tip.
+	ancestor *hashProof
 }
 
 func (m *message) Code(c *codec.Codec) {
@@ -84,6 +87,7 @@ func (m *message) Code(c *codec.Codec) {
 	c.Bool(&m.hasAllOrders)
 	codec.Optional(c, &m.outboxRequest, (*outboxRequest).code)
 	codec.Optional(c, &m.outboxProof, (*OutboxProof).code)
+	codec.Optional(c, &m.ancestor, (*hashProof).code)
 }
 
 // Cursor is another shard's certified record of its channel with this shard.
@@ -110,6 +114,11 @@ type hashProof struct {
 	proof protocol.Proof
 }
 
+func (p *hashProof) code(c *codec.Codec) {
+	p.hash.Code(c)
+	p.proof.Code(c)
+}
+
 // Code implements codec.Value.
 func (e *Evidence) Code(c *codec.Codec) {
 	isExtended := c.ExtensibleTag(tagEvidence, e.deletedAncestor != nil)
@@ -119,8 +128,7 @@ func (e *Evidence) Code(c *codec.Codec) {
 		if e.deletedAncestor == nil {
 			e.deletedAncestor = new(hashProof)
 		}
-		e.deletedAncestor.hash.Code(c)
-		e.deletedAncestor.proof.Code(c)
+		e.deletedAncestor.code(c)
 	}
 }
 

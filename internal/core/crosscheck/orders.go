@@ -1,6 +1,7 @@
 package crosscheck
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -28,6 +29,8 @@ type orderRecord struct {
 	hash    protocol.Hash // Of the content.
 	view    uint64
 	isSaved bool
+	// isRevocationSaved means that OrdersFileName states the revocation of an order that names this shard as stalled.
+	isRevocationSaved bool
 	// isDecided means that revokeBypassedOrders has, or is reading, the outcome of an order of this shard.
 	isDecided bool
 	// revocations has an entry for each of listAffectedShards.
@@ -152,6 +155,12 @@ func (c *Checker) loadOrders() error {
 		err = log.Abandon()
 	}
 	for index := 0; err == nil && index < len(records); index++ {
+		if hash, isRevocation := bytes.CutPrefix(records[index], encodeTag(tagRevocation)); isRevocation {
+			for _, record := range c.orders {
+				record.isRevocationSaved = record.isRevocationSaved || bytes.Equal(record.hash[:], hash)
+			}
+			continue
+		}
 		order := new(ceremony.Order)
 		if err = codec.Decode(records[index], order); err == nil && c.isOwnNetwork(order) {
 			record := newOrderRecord(order)
@@ -166,13 +175,20 @@ func (c *Checker) loadOrders() error {
 
 // saveOrders starts a write unless one is running or every record is durable.
 func (c *Checker) saveOrders() {
-	if c.isSavingOrders || !slices.ContainsFunc(c.orders, func(record *orderRecord) bool { return !record.isSaved }) {
+	revoked := slices.DeleteFunc(slices.Clone(c.orders), func(record *orderRecord) bool {
+		return !record.isRevocationSaved && (!record.isRevoked() || !slices.Contains(record.StalledShards, c.shard))
+	})
+	if c.isSavingOrders || (!slices.ContainsFunc(c.orders, func(record *orderRecord) bool { return !record.isSaved }) &&
+		!slices.ContainsFunc(revoked, func(record *orderRecord) bool { return !record.isRevocationSaved })) {
 		return
 	}
 	c.isSavingOrders = true
 	saved, records := slices.Clone(c.orders), make([][]byte, len(c.orders))
 	for index, record := range saved {
 		records[index] = codec.Encode(record.Order)
+	}
+	for _, record := range revoked {
+		records = append(records, append(encodeTag(tagRevocation), record.hash[:]...))
 	}
 	var err error
 	c.config.Executor.Go(func() { err = c.rewriteLog(c.getOrdersPath(), records) }, func(time.Time) {
@@ -183,6 +199,9 @@ func (c *Checker) saveOrders() {
 		}
 		for _, record := range saved {
 			record.isSaved = true
+		}
+		for _, record := range revoked {
+			record.isRevocationSaved = true
 		}
 	})
 }

@@ -113,7 +113,7 @@ func (c *Checker) handleResponse(now time.Time, from peer.ID, shard protocol.Sha
 	if isAbandoned {
 		response.header = nil
 	}
-	c.checkRestartProof(from, response.header)
+	c.checkRestartProof(from, response)
 	if c.compareHeader(from, response.header); c.isOfAbandonedEpoch(response.header) {
 		response.header = nil
 	}

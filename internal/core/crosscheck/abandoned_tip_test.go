@@ -1,0 +1,53 @@
+package crosscheck
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/chaintest"
+	"github.com/nalora/nalora/protocol"
+)
+
+// The order names block 1 and the tip is block 3. A later order may have kept that tip, and the node need not know it.
+func TestViewAboveAnOrderHaltsOnlyANodeOfAnotherBranch(t *testing.T) {
+	for _, isTipKept := range []bool{true, false} {
+		returning, ahead := newFixture(t, 1), newFixture(t, 1)
+		if !isTipKept {
+			ahead.Node = chaintest.NewNode(t, ahead.branch, chain.Config{})
+			ahead.openChecker(t)
+		}
+		document := &ahead.GetCommitted().Committee.Document
+		ahead.Reference.CloseEpoch()
+		ahead.AdvanceToTip()
+		order := returning.buildOrderAt(1)
+		order.IssuedAt = returning.Tip().Header.Time + 1
+		record := newOrderRecord(order)
+		returning.checker.orders = append(returning.checker.orders, record)
+		returning.checker.requestRestartProof()
+
+		require.NoError(t, ahead.receiveMessage(gatewayID, returning.sentMessages[gatewayID]))
+		response := ahead.sentMessages[gatewayID]
+		vote := response.header.Certificate.Vote
+		vote.View = record.view + 1000
+		response.header.Certificate = ahead.Reference.Network.SignVote(vote, document)
+		require.NoError(t, returning.receiveMessage(gatewayID, response))
+		require.Equal(t, !isTipKept, returning.checker.IsHalted())
+	}
+}
+
+func TestRevokedOrderDoesNotDelayAStalledShardAfterARestart(t *testing.T) {
+	f := newFixture(t, 2)
+	order := f.buildOrderAt(1)
+	order.Shard, order.StalledShards = 1, []protocol.ShardID{0}
+	f.checker.orders = append(f.checker.orders, newOrderRecord(order))
+	for _, isRevoked := range []bool{false, true} {
+		f.checker.orders[0].revocations[1].isProved = isRevoked
+		f.checker.saveOrders()
+		f.RunJobs()
+		f.openChecker(t)
+		f.checker.config.IsRecovered = func() bool { return false }
+		require.Equal(t, isRevoked, len(f.checker.ListRestartedShards(order.IssuedAt)) == 0)
+	}
+}
