@@ -63,3 +63,5 @@
 - **Symptom:** a later batch passed a killed batch of version 3 without a mark, so the resumed one did not wait, and both paid a shared row.
 - **Fix:** the later batch is now refused, or has the mark of `--ignore-batch`. A batch of version 1 or 2 has no record to wait for, so on resumption it waits for every earlier batch with an ID.
 - **Test:** `TestResumedBatchOfEarlierVersionWaitsForRunningBatch`.
+- **After an independent test of these fixes:** one withdrawn row let a file pass a batch of version 3. Now each shared row must be withdrawn, and a resumed batch without an ID waits for every later one with an ID
+  (`TestPartlyWithdrawnBatchOfVersion3IsNotPassed`). The end of a large batch was sought only before a gap of 1 s, and now at the end of each block.

@@ -7,3 +7,6 @@
   language in which the amount is recognized, for files without a column of deductions.
 - **Cost:** such files need `--amount-column`, also where the derived column is only a cost to the payer.
 - **Test:** `TestColumnWithThePayableAmountIsARival`.
+- **After an independent test of the fix:** it refused an amount followed by its two parts, and counts and dates under `Hours paid` or `Paid until`. Such headings are now exempt.
+- **Remains:** under an unknown heading, a column that follows from a percentage, or from a deduction left of the amount, is ignored (`TestKnownIssueUnknownHeadingHidesPayableColumn`). Allowing terms on the left was
+  rejected, because `Base,Amount,Bonus` has the same equation. Percentages were not tried.

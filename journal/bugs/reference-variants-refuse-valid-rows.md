@@ -6,3 +6,7 @@
 - **Fix:** a debit inside a finished batch of version 4 is not misread. The comparison runs after the entries are read, with the timeout paused. Only an unbroken sequence of numbers and date words is a date.
 - **Remains:** against a debit outside such a batch, the comparison still takes about 0.3 ms for each row with its recipient and amount.
 - **Tests:** `TestDateInAnotherLanguageIsDuplicate`, `TestMisreadAndDisplayedReferencesAreDuplicates`.
+- **After an independent test of the fix:** a word such as "den" separated a weekday from its date, so a misread row was paid again. Such words now continue a date. A row counts as the misreading of a debit only in a
+  follow-up or a refused file.
+- **Open:** `INV-101-1` is still refused after a single payment of `INV-100-1` with the same recipient and amount (`TestKnownIssueSimilarReferenceIsRefused`). Version 2 misread workbooks and wrote no record, so its rows
+  look like single payments, and dropping the comparison would pay them again.

@@ -304,6 +304,7 @@ func TestDateInAnotherLanguageIsDuplicate(t *testing.T) {
 		{"Gehalt június 2027", "Gehalt Juni 2027", true}, {"Gehalt július 2027", "Gehalt Juli 2027", true},
 		{"Gehalt augusztus 2027", "Gehalt August 2027", true}, {"Gehalt szeptember 2027", "Gehalt September 2027", true},
 		{"Gehalt október 2027", "Gehalt Oktober 2027", true}, {"Gehalt december 2027", "Gehalt Dezember 2027", true},
+		{"Schicht péntek, den 5. március 2027", "Schicht Freitag, den 5. März 2027", true},
 		{"Rent April 5", "Rent May 4", false},
 		{"Loan 3001 instalment 2/12", "Loan 3001 instalment 12/12", false}, {"Shift 4 Jan am", "Shift 4 Jan pm", false},
 		{"Cleaning Jan week 2 Mon", "Cleaning Jan week 2 Fri", false}, {"Lesson Jan week 1 day 2", "Lesson Jan week 2 day 1", false},

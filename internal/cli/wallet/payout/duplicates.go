@@ -39,8 +39,8 @@ type duplicateFinder struct {
 	rejections []rejection // Those that resemble an unpaid row.
 	// isDisjoint has the names of this host's batches of which no row resembles an unpaid row.
 	isDisjoint map[string]bool
-	// hasWithdrawnRow has the names of this host's batches that have withdrawn a row which resembles an unpaid row.
-	hasWithdrawnRow map[string]bool
+	// sharedFingerprints has, for each of this host's batches with a commitment, those of the unpaid rows that it has not withdrawn.
+	sharedFingerprints map[string]map[uint64]bool
 	// rowsInFlight has, by batch name, those rows of this host's journals that the account's entries may show as withdrawn.
 	rowsInFlight map[string][]rowID
 	// matches has every match key of those rows, with nil until an earlier payment has that key.
@@ -56,7 +56,8 @@ func newDuplicateFinder(journal *Journal, unpaidIndexes []int, start protocol.Ti
 	finder := &duplicateFinder{
 		journal: journal, indexes: unpaidIndexes, start: start, rowsText: rowsText,
 		isResumed: journal.commitment != nil, batches: newBatchHistory(), isDisjoint: map[string]bool{},
-		matches: map[Payment]*earlierPayment{}, hasWithdrawnRow: map[string]bool{}, rowsInFlight: map[string][]rowID{},
+		matches: map[Payment]*earlierPayment{}, rowsInFlight: map[string][]rowID{},
+		sharedFingerprints: map[string]map[uint64]bool{},
 		variants: referenceVariants{
 			references: map[Payment][]string{}, dates: map[Payment]map[string]string{}, misreadings: map[Payment]map[string]string{},
 		},
@@ -84,9 +85,11 @@ func (f *duplicateFinder) searchJournals() error {
 		if getBatchName(journalName) == journal.batchName {
 			continue
 		}
-		mayMatch, err := journal.catalog.hasAnyFingerprint(journalName, isUnpaidFingerprint)
+		shared, err := journal.catalog.selectFingerprints(journalName, isUnpaidFingerprint)
+		mayMatch := len(shared) > 0
 		if _, isIndexed := journal.catalog.findLastRun(journalName, eventCommit); isIndexed {
 			f.isDisjoint[getBatchName(journalName)] = !mayMatch
+			f.sharedFingerprints[getBatchName(journalName)] = shared
 		}
 		if mayMatch && err == nil {
 			err = f.searchJournal(journalName)
@@ -123,7 +126,7 @@ func (f *duplicateFinder) searchJournal(journalName string) error {
 			mayHavePaid[state.rowID] = state.mayHavePaid() && (state.Time == 0 || state.Time >= f.start)
 			isInFlight[state.rowID] = state.Status == client.StatusUnknown && state.validUntil == 0 // Version 1 signed no key.
 			if state.Status == StatusWithdrawn {
-				f.hasWithdrawnRow[batchName] = true
+				f.recordWithdrawal(batchName, state.Payment)
 			}
 		}
 	})
@@ -140,12 +143,18 @@ func (f *duplicateFinder) searchJournal(journalName string) error {
 	return log.Close()
 }
 
+func (f *duplicateFinder) recordWithdrawal(batchName string, row Payment) {
+	for _, key := range listMatchKeys(row) {
+		delete(f.sharedFingerprints[batchName], computeFingerprint(key))
+	}
+}
+
 // matchRowsInFlight counts the rows in flight as payments, unless the entries read so far have their cancellations.
 func (f *duplicateFinder) matchRowsInFlight() {
 	for batchName, ids := range f.rowsInFlight {
 		for _, id := range ids {
 			if f.batches.isRowWithdrawn(batchName, id) {
-				f.hasWithdrawnRow[batchName] = true
+				f.recordWithdrawal(batchName, id.Payment)
 			} else {
 				f.addEarlierPayment(id.Payment, earlierPayment{Payment: id.Payment, batchName: batchName})
 			}

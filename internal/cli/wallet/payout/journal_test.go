@@ -30,7 +30,7 @@ func TestVersion1CatalogOpens(t *testing.T) {
 	defer catalog.log.Close()
 	require.Equal(t, []string{"sample"}, catalog.listJournalsSince(0))
 	matchKey := Payment{Recipient: protocol.NewAddress(1, protocol.PublicKey{1}), Reference: "1"}
-	isFound, err := catalog.hasAnyFingerprint("sample", map[uint64]bool{computeFingerprint(matchKey): true})
+	shared, err := catalog.selectFingerprints("sample", map[uint64]bool{computeFingerprint(matchKey): true})
 	require.NoError(t, err)
-	require.True(t, isFound)
+	require.NotEmpty(t, shared)
 }

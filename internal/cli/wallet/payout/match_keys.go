@@ -81,12 +81,18 @@ func (c *catalog) appendFingerprints(journalName string, fingerprints fingerprin
 	return errors.Join(index.Sync(), index.Close())
 }
 
-func (c *catalog) hasAnyFingerprint(journalName string, fingerprints map[uint64]bool) (isFound bool, err error) {
+// selectFingerprints returns those of fingerprints that the index of journalName has.
+func (c *catalog) selectFingerprints(journalName string, fingerprints map[uint64]bool) (map[uint64]bool, error) {
+	selected := map[uint64]bool{}
 	index, err := c.openIndex(journalName, func(record fingerprintRecord) {
-		isFound = isFound || slices.ContainsFunc(record, func(fingerprint uint64) bool { return fingerprints[fingerprint] })
+		for _, fingerprint := range record {
+			if fingerprints[fingerprint] {
+				selected[fingerprint] = true
+			}
+		}
 	})
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	return isFound, index.Close()
+	return selected, index.Close()
 }

@@ -65,7 +65,7 @@ func (f *duplicateFinder) matchVariants() {
 			displayed := variants.indexForms(variants.misreadings, key, variants.detector.ListMisreadings)
 			references = append(references, displayed[debit.Reference])
 		}
-		if canBeMisread || canRowsBeMisread {
+		if canRowsBeMisread {
 			references = append(references, variants.detector.ListMisreadings(debit.Reference)...)
 		}
 		for _, reference := range slices.DeleteFunc(references, func(reference string) bool { return reference == "" }) {

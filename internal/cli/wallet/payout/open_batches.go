@@ -103,7 +103,8 @@ func (f *duplicateFinder) findOpenBatch(ignoredIDs []string) (newest *openBatch)
 		if isEarlier {
 			return !isAccepted || (lacksID && other.getID() != "")
 		}
-		return f.isResumed && (other.isOvertaking() || f.mayBeOutsideWindow(other.time, other.sequence))
+		return f.isResumed && (other.isOvertaking() || (lacksID && other.getID() != "") ||
+			f.mayBeOutsideWindow(other.time, other.sequence))
 	}) {
 		if id := other.getDisplayedID(); ValidateBatchID(id) != nil || slices.Contains(ignoredIDs, id) || f.isDisjoint[name] {
 			continue
@@ -123,10 +124,11 @@ func (f *duplicateFinder) findOpenBatch(ignoredIDs []string) (newest *openBatch)
 	return newest
 }
 
-// hasWithdrawal reports whether the file is a follow-up of the batch batchName, or this host has withdrawn a row of that batch which
-// resembles one of the file.
+// hasWithdrawal reports whether the file is a follow-up of the batch batchName, or this host knows that the batch has withdrawn each
+// row which resembles one of the file.
 func (f *duplicateFinder) hasWithdrawal(batchName string) bool {
-	return f.hasWithdrawnRow[batchName] || slices.Contains(listParentBatchNames(f.journal.batchName), batchName)
+	shared, isKnown := f.sharedFingerprints[batchName]
+	return (isKnown && len(shared) == 0) || slices.Contains(listParentBatchNames(f.journal.batchName), batchName)
 }
 
 func (b *openBatch) describeRefusal(path string) error {

@@ -183,7 +183,7 @@ func TestFinishedBatchesOfVersion3BlockNoPayout(t *testing.T) {
 		for index := range slices.Backward(large.Rows) {
 			executeRow(index, client.StatusSettled)
 		}
-		time.Sleep(time.Second)
+		time.Sleep(time.Millisecond)
 		requireRun(t, vfs.NewMem(), buildFile("bonus", "5 bonus"), ledger, payout.Options{}, 1, "")
 		requireRun(t, vfs.NewMem(), buildFile("rent", "5 rent"), ledger, payout.Options{}, 1, "")
 		requireRun(t, vfs.NewMem(), buildFile("water", "3 water"), ledger, payout.Options{}, 0, "can retry a rejected row")
@@ -316,4 +316,18 @@ func TestRowInFlightThatAnotherHostHasWithdrawnIsNoDuplicate(t *testing.T) {
 	requireRun(t, disk, followUp, ledger, payout.Options{}, 0, `in batch "may"`)
 	requireRun(t, vfs.NewMem(), may, ledger, payout.Options{Withdraw: true}, 0, "")
 	requireRun(t, disk, followUp, ledger, payout.Options{}, 2, "")
+}
+
+func TestPartlyWithdrawnBatchOfVersion3IsNotPassed(t *testing.T) {
+	disk, ledger, may := vfs.NewMem(), newMockLedger(), buildFile("may", "1 power", "2 water", "5 rent")
+	commitAsVersion3(t, may, ledger)
+	ledger.beforeReply = func() error {
+		ledger.fee = 1000 // The ledger refuses every further cancellation.
+		return nil
+	}
+	requireRun(t, disk, may, ledger, payout.Options{Withdraw: true}, 0, "")
+	ledger.fee, ledger.beforeReply = fee, func() error { return nil }
+	requireRun(t, disk, buildFile("june", "1 power", "2 water", "5 rent", "3 gas"), ledger, payout.Options{}, 0, "format version 3")
+	requireRun(t, disk, may, ledger, payout.Options{Withdraw: true}, 0, "")
+	requireRun(t, disk, buildFile("june", "1 power", "2 water", "5 rent", "3 gas"), ledger, payout.Options{}, 4, "")
 }

@@ -9,7 +9,7 @@ import (
 
 func TestColumnWithThePayableAmountIsARival(t *testing.T) {
 	for heading := range strings.SplitSeq("To be paid|Unpaid|Open|To send|Zu zahlen|Zu überweisen|Offen|Te betalen|A pagar|Da pagare|"+
-		"Do zapłaty|Do wypłaty|Líquido|Reste à régler|Solde", "|") {
+		"Do zapłaty|Do wypłaty|Líquido|Reste à régler|Solde|To wire|À verser", "|") {
 		_, err := readText(t, "Recipient,Amount,"+heading+"\n@,1250.00,1000.00", majorUnits)
 		require.ErrorContains(t, err, "two amount columns", heading)
 	}
@@ -18,6 +18,7 @@ func TestColumnWithThePayableAmountIsARival(t *testing.T) {
 	require.ErrorContains(t, err, `two amount columns, B ("Amount") and F ("Maksettava")`)
 	for _, text := range []string{
 		derived + "@;10.00;1.00;Cy;;3.00", "Recipient;Amount;Tax;Gross\n@;100.00;20.00;120.00",
+		"Recipient;Amount;Salary;Expenses\n@;100.00;80.00;20.00", "Recipient;Amount;Hours paid;Paid until\n@;100.00;8;05.01.2027",
 		"Recipient;Salary;Tax;Amount\n@;120.00;20.00;100.00", "Recipient;Amount;Paid on\n@;100.00;01.02.2027",
 	} {
 		_, err = readText(t, text, majorUnits)

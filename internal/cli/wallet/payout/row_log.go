@@ -11,7 +11,7 @@ import (
 const (
 	// maxHashedRows bounds the work of one search for the end of a batch.
 	maxHashedRows = 1 << 24
-	// Beyond maxDenseRows rows, a batch is only assumed to end before a gap of minEndGap in block time.
+	// Beyond maxDenseRows rows, only the end of a block is tested, and beyond half of maxHashedRows only one before a gap of minEndGap.
 	maxDenseRows = 2048
 	minEndGap    = time.Second
 )
@@ -70,8 +70,11 @@ func findLastRow(receipts []rowReceipt, reference string) closing {
 		if receipt.isRejected {
 			rejectionCounts[receipt.digest]++
 		}
-		if len(digests) > maxDenseRows && index+1 < len(receipts) && receipts[index+1].time < receipt.time.Add(minEndGap) {
-			continue
+		if len(digests) > maxDenseRows && index+1 < len(receipts) {
+			next := receipts[index+1].time
+			if next == receipt.time || (hashedCount > maxHashedRows/2 && next < receipt.time.Add(minEndGap)) {
+				continue
+			}
 		}
 		if hashRowDigests(digests) == reference {
 			return closing{receipt.sequence, !receipt.isRejected}

@@ -7,10 +7,15 @@ var (
 	// payableHeadingPattern matches the headings of numbers that somebody could take for the amount, unless
 	// componentHeadingPattern shows that they are a term of its calculation, a date or an identifier.
 	payableHeadingPattern = regexp.MustCompile(`(?i)amount|amt|betrag|montant|import[eo]|bedrag|valor|kwota|total|sum|zahlung|pay|` +
-		`zahlen|[uü]e?berweis|betalen|paga[rz]|zap[łl]at|wyp[łl]at|l[ií]quido|r[ée]gler|` +
-		`(^|[^\pL])((un)?paid|open|offen|openstaand|send|solde|saldo|rest[eo]?|restante|pendiente)($|[^\pL])|` +
 		`(^|[^\pL])(net|due|final|owed|owing|outstanding|remaining|balance|transfer|take.?home|value|` +
 		`after|actual|disburs|remit|corrected|adjusted|revised|approved)`)
+	// remainderHeadingPattern matches further such headings, unless quantityHeadingPattern shows a count or a date.
+	remainderHeadingPattern = regexp.MustCompile(`(?i)zahlen|[uü]e?berweis|betalen|paga[rz]|zap[łl]at|wyp[łl]at|l[ií]quido|r[ée]gler|` +
+		`(^|[^\pL])((un)?paid|open|offen|openstaand|send|wire|verser|receives|solde|saldo|rest[eo]?|restante|pendiente)($|[^\pL])`)
+	quantityHeadingPattern = regexp.MustCompile(`(?i)\b(hours?|days?|weeks?|leave|holidays?|tickets?|date|until|since|last|bis|am|voor)\b`)
+	// partHeadingPattern matches a part of the amount or a comparison with it, either of which equals the amount minus another column.
+	partHeadingPattern = regexp.MustCompile(`(?i)\b(expenses?|interest|principal|shipping|salary|commission|tips?|allowances?|ytd|` +
+		`change|variance|excl)\b`)
 	componentHeadingPattern = regexp.MustCompile(`^(total)?(gross|brutto|base|basic|tax|vat|fee|deduction|discount|bonus|overtime)s?` +
 		`(amount|amt|betrag|pay)?$|` +
 		`^(pay(ee|er|roll|slip))(id|no|nr|number|code)?$|^(pay(ment|out|roll)?|transfer|due|value|total|net|paid|open|send)` +
@@ -26,7 +31,8 @@ var CurrencyColumn = Column{
 
 // IsAmountRival is the Column.IsRival of amounts.
 func IsAmountRival(heading string) bool {
-	return payableHeadingPattern.MatchString(heading) && !componentHeadingPattern.MatchString(NormalizeName(heading))
+	isRemainder := remainderHeadingPattern.MatchString(heading) && !quantityHeadingPattern.MatchString(heading)
+	return (isRemainder || payableHeadingPattern.MatchString(heading)) && !componentHeadingPattern.MatchString(NormalizeName(heading))
 }
 
 // ResemblesAddress also accepts a mistyped address, and one among other text.

@@ -3,6 +3,7 @@ package spreadsheet
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -10,6 +11,9 @@ import (
 
 // maxTermCount bounds the columns between the amount and a column that is derived from it.
 const maxTermCount = 6
+
+// lessPattern matches a heading that names a part in order to subtract it.
+var lessPattern = regexp.MustCompile(`(?i)\b(less|minus|without)\b`)
 
 // derivedColumn is an ignored column to the right of the amounts, as long as each row has in it the amount plus or minus columns in
 // between. Whatever its heading says, it can be the amount after deductions.
@@ -28,8 +32,10 @@ func listDerivedColumns(table *Table, columnIndex int) (candidates []*derivedCol
 	amountIndex, combinationCount := table.fieldIndexes[columnIndex], 1
 	for index := amountIndex + 2; index < min(table.fieldCount, amountIndex+2+maxTermCount); index++ {
 		combinationCount *= 3
-		if slices.Contains(table.fieldIndexes, index) || table.source.sheet.isColumnHidden(index) ||
-			componentHeadingPattern.MatchString(NormalizeName(getCell(table.header.cells, index))) {
+		heading := getCell(table.header.cells, index)
+		isPart := partHeadingPattern.MatchString(heading) && !lessPattern.MatchString(heading)
+		if isPart || slices.Contains(table.fieldIndexes, index) || table.source.sheet.isColumnHidden(index) ||
+			componentHeadingPattern.MatchString(NormalizeName(heading)) {
 			continue
 		}
 		candidate := &derivedColumn{fieldIndex: index}

@@ -14,7 +14,9 @@ const maxDigitRuns = 5
 var (
 	digitRunPattern = regexp.MustCompile(`\d+`)
 	textPartPattern = regexp.MustCompile(`\d+|\pL+`)
-	yearPattern     = regexp.MustCompile(`^20\d\d$`)
+	// dateConnectors are fixed text of a number format between the parts of a date.
+	dateConnectors = strings.Fields("den der dem le the of il el del dne dnia dia op th st nd rd")
+	yearPattern    = regexp.MustCompile(`^20\d\d$`)
 )
 
 // maxCachedFormats bounds the styles of a MisreadingDetector, because the library's time for a new one grows with their number.
@@ -89,6 +91,7 @@ func NormalizeDate(text string) string {
 		switch monthCount := bits.OnesCount16(uint16(months)); {
 		case isDigits(word):
 			dateParts = append(dateParts, strings.TrimLeft(word, "0"))
+		case slices.Contains(dateConnectors, word):
 		case !isDateWord || monthCount > 1 || (hasMonth && (word == "am" || word == "pm")):
 			endSequence()
 			normalized = append(normalized, word)

@@ -37,7 +37,8 @@ var (
 	// ambiguousCodes are also words, names or abbreviations. In a note they count only as a whole cell, or by titleCurrencyPattern.
 	ambiguousCodes = strings.Fields("ALL AMD ANG BAM BOB CUP GEL MAD MOP PEN PHP RON SOS TOP TRY")
 	// noteHeadingPattern matches the heading of a column in which a single cell can state a unit.
-	noteHeadingPattern = regexp.MustCompile(`(?i)^$|note|comment|remark|memo|info|unit|scale|einheit|bemerkung|notiz|hinweis`)
+	noteHeadingPattern = regexp.MustCompile(`(?i)^$|note|comment|remark|memo|info|unit|scale|denomination|paid in|` +
+		`einheit|bemerkung|notiz|hinweis`)
 	// personalNamePattern matches capitalized words that are no plural of a unit, such as Yuan or Franc Sterling.
 	personalNamePattern = regexp.MustCompile(`^(\p{Lu}\p{Ll}*[^\P{Ll}s] ?)+$`)
 	// signerPattern matches a given name that is also a unit, within one cell.
