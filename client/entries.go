@@ -54,11 +54,14 @@ func (r *entryReader) readEntries(ctx context.Context) error {
 	if _, err := client.verifier.GetCheckpoint(shard); err != nil {
 		return err
 	}
-	for failedRounds := 1; ; failedRounds++ {
+	for failedRounds, silentRounds := 1, 0; ; failedRounds++ {
 		gateways, initialMessageCount := client.gateways.Load(), r.messageCount
-		round, err := r.runRound(ctx, gateways, entryTimeout<<max(r.slowRounds, min(failedRounds-1, maxFailedRounds)))
+		round, err := r.runRound(ctx, gateways, entryTimeout<<max(r.slowRounds, min(failedRounds-1, silentRounds, maxFailedRounds)))
 		if r.isDone || err != nil {
 			return err
+		}
+		if silentRounds++; round.hasStaleProof {
+			silentRounds = 0
 		}
 		switch err = errors.Join(round.errs...); {
 		case client.gateways.Load() != gateways:
@@ -86,6 +89,7 @@ type entryRound struct {
 	errs                      []error
 	sourceCount, expiredCount int
 	isRefused                 bool // No error permits a retry.
+	hasStaleProof             bool // A gateway has sent one in time, so the link is fast enough.
 	isSlow                    bool // A stream has timed out while its gateway was reading the archive.
 }
 
@@ -112,6 +116,8 @@ func (r *entryReader) runRound(ctx context.Context, gateways *gatewaySet, firstT
 		source.GetHealth().RecordFailure(time.Now(), err)
 		refusal, isRefusal := errors.AsType[*RefusalError](err)
 		round.isRefused = round.isRefused && isRefusal && refusal.RetryAfter == 0
+		_, isStale := errors.AsType[*lightclient.StaleError](err)
+		round.hasStaleProof = round.hasStaleProof || isStale
 		round.isSlow = round.isSlow || (r.hasHeartbeat && errors.Is(err, errNoProgress))
 		if len(round.errs) >= min(searchOperatorCount, len(sources)) {
 			client.discovery.SearchGateways(ctx)
@@ -124,7 +130,7 @@ func (r *entryReader) runRound(ctx context.Context, gateways *gatewaySet, firstT
 }
 
 // readStream returns nil only if the reader is done. firstTimeout bounds the wait for the first message. It doubles after
-// each round in which all gateways failed, because a connection can take longer than entryTimeout on a slow link.
+// each round in which all gateways failed without a stale proof, because a slow link can exceed entryTimeout.
 func (r *entryReader) readStream(ctx context.Context, source *lightclient.Gateway, firstTimeout time.Duration) error {
 	token, err := r.issueToken(ctx)
 	if err != nil {

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -150,5 +151,41 @@ func TestFeedOutlastsARestartOfItsSigner(t *testing.T) {
 		defer cancel()
 		require.ErrorIs(t, account.FollowEntries(ctx, 0, func(*protocol.Receipt) error { return nil }),
 			context.DeadlineExceeded)
+	})
+}
+
+func TestStallDoesNotLengthenTheWaitOfAFeedForAFrozenGateway(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		payee, entries, _ := startFeed(t, n)
+		payer := n.openHost()
+		time.Sleep(5 * time.Second)
+		n.shards[0].isStalled.Store(true)
+		time.Sleep(50 * time.Second)
+		n.shards[0].gateways[0].fault.Store(&gatewayFault{isPaused: true})
+		time.Sleep(10 * time.Second)
+		n.shards[0].isStalled.Store(false)
+		_, err := payer.Pay(t.Context(), client.Payment{Recipient: payee.GetAddress(), Amount: 1})
+		require.NoError(t, err)
+		paidAt := time.Now()
+		<-entries
+		require.Less(t, time.Since(paidAt), 5*time.Second)
+	})
+}
+
+func TestReadOutlastsALackOfFileDescriptors(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		availableAt := time.Now().Add(15 * time.Second)
+		connected, err := client.New(n.config, client.Options{
+			DialGateway: func(ctx context.Context, gateway client.Gateway, address string) (net.Conn, error) {
+				if time.Now().Before(availableAt) {
+					return nil, &net.OpError{Op: "dial", Err: syscall.EMFILE}
+				}
+				return n.dialGateway(ctx, gateway, address)
+			},
+		})
+		require.NoError(t, err)
+		defer connected.Close()
+		_, err = openAccount(connected, n.GetAccount(0, 1)).GetBalance(t.Context())
+		require.NoError(t, err)
 	})
 }

@@ -63,21 +63,20 @@ type singleTransfer struct {
 	ctx    context.Context // Ends with the result.
 	events chan singleEvent
 
-	sentStage        stage // From this stage on, the gateway may hold the request.
-	startedAt        time.Time
-	stall            stallState
-	watch            stallWatch
-	gatewaySet       *gatewaySet
-	gateways         []*connection // Of the shard that is asked, in the order of their use.
-	nextIndex        int
-	attempts         []*singleAttempt // The open ones, oldest first.
-	newest           *singleAttempt
-	retryAt          time.Time // If not zero, newest has failed and is replaced then.
-	postponedHedgeAt time.Time // Of the newest hedge that postponeHedge has moved.
-	hedgeCount       int
-	failureCount     int
-	overloadCount    int
-	hasFailed        bool // A gateway has failed or refused since the last tick of the search timer.
+	sentStage     stage // From this stage on, the gateway may hold the request.
+	startedAt     time.Time
+	stall         stallState
+	watch         stallWatch
+	gatewaySet    *gatewaySet
+	gateways      []*connection // Of the shard that is asked, in the order of their use.
+	nextIndex     int
+	attempts      []*singleAttempt // The open ones, oldest first.
+	newest        *singleAttempt
+	retryAt       time.Time // If not zero, newest has failed and is replaced then.
+	hedgeCount    int
+	failureCount  int
+	overloadCount int
+	hasFailed     bool // A gateway has failed or refused since the last tick of the search timer.
 }
 
 // startSingle reports false if pending must join a batch instead, as in a client that has ever had concurrent transfers.
@@ -119,21 +118,24 @@ func (s *singleTransfer) awaitResult() Result {
 	defer timer.Stop()
 	searchTicker := time.NewTicker(lightclient.SearchDelay)
 	defer searchTicker.Stop()
+	var nextCheckAt time.Time // Of a hedge that the run queue of this process has postponed.
 	for {
-		timer.Reset(time.Until(s.findNextStart()))
+		timer.Reset(max(time.Until(s.findNextStart()), time.Until(nextCheckAt)))
 		select {
 		case <-s.ctx.Done():
 			s.isExposed = s.isExposed || len(s.attempts) > 0
 			return s.newAbandonedResult(context.Cause(s.ctx))
 		case <-timer.C:
-			if !s.postponeHedge() {
+			if delay := failover.MeasureLocalDelay(s.findNextStart()); delay > 0 && s.retryAt.IsZero() {
+				nextCheckAt = time.Now().Add(delay)
+			} else {
 				s.startHedgeOrRetry(time.Now())
 			}
 		case <-searchTicker.C:
 			switch {
 			case s.overloadCount > 0 && time.Since(s.startedAt) < overloadSearchDelay, s.isExplainedByStall(time.Now()),
 				s.isHandshaking() && time.Since(s.startedAt) < maxSilenceAfterConnect:
-			case time.Since(s.startedAt) < lightclient.SearchDelay+failover.MeasureLocalDelay():
+			case failover.MeasureLocalDelay(s.startedAt.Add(lightclient.SearchDelay)) > 0:
 			case !s.isWaiting():
 				s.client.discovery.startSearch(searchOperatorCount)
 			case s.hasFailed:
@@ -153,19 +155,6 @@ func (s *singleTransfer) awaitResult() Result {
 			}
 		}
 	}
-}
-
-// postponeHedge reports whether it has postponed the hedge that is due by the delay of this process. It does so once per stage.
-func (s *singleTransfer) postponeHedge() bool {
-	if !s.retryAt.IsZero() || s.newest.hedgeAt.Equal(s.postponedHedgeAt) {
-		return false
-	}
-	delay := failover.MeasureLocalDelay()
-	if delay > 0 {
-		s.newest.hedgeAt = time.Now().Add(min(delay, maxHedgeDelay))
-		s.postponedHedgeAt = s.newest.hedgeAt
-	}
-	return delay > 0
 }
 
 func (s *singleTransfer) startHedgeOrRetry(now time.Time) {

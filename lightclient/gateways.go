@@ -34,7 +34,7 @@ func (noDiscovery) AwaitAnnouncedGateways(context.Context) {}
 // searchUnlessProgressing searches for gateways once a query has waited for SearchDelay. The search costs each of a crowd of waking
 // wallets three more connections, so it is postponed while witnesses are being asked or the gateways are responding.
 func (s *shardState) searchUnlessProgressing(ctx context.Context) {
-	failover.Sleep(ctx, failover.MeasureLocalDelay())
+	failover.AwaitLocalDelay(ctx)
 	for waited := SearchDelay; ctx.Err() == nil; waited += SearchDelay {
 		isExplained := s.unconfirmedPageCount.Load() > 0 || s.config.IsResponding(waited)
 		if !isExplained || waited > maxSearchDelay {

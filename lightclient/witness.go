@@ -116,7 +116,7 @@ func (q *witnessQuery) gatherListedWitnesses(ctx context.Context, gateways []*Ga
 		if q.isOptional && awaitClaim(ctx, 0) {
 			timeout = 2*q.shard.config.HedgeDelay + q.claimDelay
 		}
-		if awaitClaim(ctx, timeout) && awaitClaim(ctx, failover.MeasureLocalDelay()) && !q.isOptional &&
+		if awaitClaim(ctx, timeout) && failover.AwaitLocalDelay(ctx) && !q.isOptional &&
 			slices.ContainsFunc(witnesses, q.isUnasked) {
 			close(askAll) // The hedges have backed off, and any number of silent witnesses can precede one that responds.
 			awaitClaim(ctx, witnessTimeout)

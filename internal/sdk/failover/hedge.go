@@ -52,7 +52,8 @@ func (p Plan[E, T]) Gather(ctx context.Context) error {
 	retries := make(chan struct{}, len(p.Endpoints))
 	var hasResponded []bool // One element per endpoint that was asked.
 	failures := &endpointsError{}
-	var localDelay time.Duration // If not 0, it postpones the hedge that is due.
+	var localDelay time.Duration // If not 0, it postpones the hedge that was due at dueAt.
+	var dueAt time.Time
 	startedAt, timer := time.Now(), time.NewTimer(p.HedgeDelay)
 	defer timer.Stop()
 	for acceptedCount, hedgeCount := 0, 0; acceptedCount < p.RequiredCount; {
@@ -65,16 +66,16 @@ func (p Plan[E, T]) Gather(ctx context.Context) error {
 			requests.Go(func() { responses <- p.askEndpoint(ctx, index, retries) })
 		}
 		timer.Reset(cmp.Or(localDelay, max(p.getHedgeDelay(acceptedCount), time.Since(startedAt))))
-		isPostponed := localDelay > 0
+		if localDelay == 0 {
+			dueAt = time.Time{}
+		}
 		localDelay = 0
 		select {
 		case <-ctx.Done():
 			return failures.joinWith(context.Cause(ctx))
 		case <-timer.C:
-			if !isPostponed {
-				localDelay = MeasureLocalDelay()
-			}
-			if localDelay == 0 && (p.IsProgressing == nil || !p.IsProgressing()) {
+			dueAt = cmp.Or(dueAt, time.Now())
+			if localDelay = MeasureLocalDelay(dueAt); localDelay == 0 && (p.IsProgressing == nil || !p.IsProgressing()) {
 				hedgeCount++
 			}
 		case <-p.AskAll:

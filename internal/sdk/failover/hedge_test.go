@@ -80,6 +80,7 @@ func TestRunQueueOfTheProcessPostponesAHedge(t *testing.T) {
 		maxDuration = max(maxDuration, time.Since(startedAt))
 	}
 	require.Greater(t, maxDuration, runQueuePassCount*minRunQueueDelay)
+	require.Zero(t, MeasureLocalDelay(time.Now().Add(-time.Hour)), "the queue explains no delay of an hour")
 }
 
 func TestSilentEndpointDelaysFewRequests(t *testing.T) {

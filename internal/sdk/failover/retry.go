@@ -15,6 +15,7 @@ const maxRetryAfter = 5 * time.Second
 const (
 	runQueuePassCount = 8
 	minRunQueueDelay  = 10 * time.Millisecond
+	maxLocalDelay     = time.Second
 )
 
 // TransientError is an error after which the same request may succeed.
@@ -64,13 +65,23 @@ func Sleep(ctx context.Context, delay time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// MeasureLocalDelay returns how much of a request's latency this process's own run queue explains. In a process with thousands of
-// clients that can be many seconds, and each hedge or repetition would add to it.
-func MeasureLocalDelay() time.Duration {
+// MeasureLocalDelay returns how long to postpone a hedge or timeout that was due at dueAt, or 0. The run queue of a process with
+// thousands of clients can explain many seconds of a request's latency, and each hedge would add to it. The caller measures again
+// after the result, so that no postponement outlasts the queue.
+func MeasureLocalDelay(dueAt time.Time) time.Duration {
 	startedAt := time.Now()
 	runtime.Gosched()
 	if delay := time.Since(startedAt); delay >= minRunQueueDelay {
-		return runQueuePassCount * delay
+		return min(max(0, runQueuePassCount*delay-time.Since(dueAt)), maxLocalDelay)
 	}
 	return 0
+}
+
+// AwaitLocalDelay waits until MeasureLocalDelay is 0, and reports whether ctx is still active.
+func AwaitLocalDelay(ctx context.Context) bool {
+	for dueAt := time.Now(); ; {
+		if delay := MeasureLocalDelay(dueAt); !Sleep(ctx, delay) || delay == 0 {
+			return ctx.Err() == nil
+		}
+	}
 }
