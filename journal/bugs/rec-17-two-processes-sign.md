@@ -14,3 +14,5 @@
 None was built. Only a counter that cannot be cloned, such as a hardware signer's, rules out the first case.
 
 **Test.** `TestKnownIssueClonedValidatorSignsTwice`.
+
+A second review found no further option. After a clone, both processes have the same memory, keys and files, so each one's inputs are those of a single process whose other messages were lost. That process must vote, so both do.

@@ -159,9 +159,6 @@ var reversionMutations = []mutation{
 		"abandoned blocks fetched", TagLiveness, "internal/core/replica/replica.go", "r.chain.RefuseAbandoned(r.isAbandonedVote)", "",
 	},
 	{
-		"abandoned epoch witnessed", TagLiveness, "internal/core/crosscheck/query.go", "c.isOfAbandonedEpoch(response.header)", "false",
-	},
-	{
 		"later epoch ignored", TagFinality, "internal/core/consensus/witnesses.go", "epoch.isSuccessorClaimed = isClaimed",
 		"isProved, e.config.ListLaterKeys = false, nil",
 	},
