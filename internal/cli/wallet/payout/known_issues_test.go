@@ -7,8 +7,22 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/testnet/knownissue"
 )
+
+func TestKnownIssueUnknownHeadingHidesPayableColumn(t *testing.T) {
+	if file, err := readText(t, "Recipient,Amount,Pidätys %,Maksettava\n@,1250.00,20,1000.00", majorUnits); err == nil {
+		assert.EqualValues(knownissue.ExpectFailure(t), 100000, file.Total, "the last column is the amount after a deduction of 20%")
+	}
+}
+
+func TestKnownIssueSimilarReferenceIsRefused(t *testing.T) {
+	ledger := newMockLedger()
+	payment := client.Payment{Key: "single", Recipient: recipient, Amount: 1, Reference: []byte("INV-100-1")}
+	ledger.executePayment(payment, client.StatusSettled)
+	assert.NoError(knownissue.ExpectFailure(t), runWithPayer(t, buildFile("may", "1 INV-101-1"), ledger, 0))
+}
 
 func TestKnownIssueUnmarkedSubtotalIsPaid(t *testing.T) {
 	if file, err := readText(t, "Name,Recipient,Amount\nAlpha,@,70\nAlpha,@,30\nAlpha,@,100", minorUnits); err == nil {
