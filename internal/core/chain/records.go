@@ -75,3 +75,6 @@ func decodeLocation(row store.Row) location {
 type rawRecord []byte
 
 func (r rawRecord) Code(c *codec.Codec) { c.Fixed(r) }
+
+// GetEpochRecordTag returns the tag that begins a snapshot's PartEpoch.
+func GetEpochRecordTag() codec.Tag { return tagEpochRecord }

@@ -98,7 +98,7 @@ type epochRecord struct {
 }
 
 func (r *epochRecord) Code(c *codec.Codec) {
-	isExtended := c.ExtensibleTag(codec.Tag{Domain: "ER", Version: 1}, true)
+	isExtended := c.ExtensibleTag(chain.GetEpochRecordTag(), true)
 	r.change.Code(c)
 	codec.List(c, &r.channels, protocol.MaxShards, (*protocol.Channel).Code)
 	for index := 0; isExtended && index < len(r.extraLeaves); index++ {
