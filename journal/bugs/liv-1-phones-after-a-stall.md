@@ -34,6 +34,8 @@ Each cell is one run, except where it says otherwise. The runs on separate machi
 A stall past an epoch's end still misses the bound. Its 22,800 phones need 45,600 handshakes with witnesses. At the measured 0.8 ms each, three one-core gateways need 12 s with nothing else to do,
 and about 17 s beside their new phones. The turns spread them over 23 s. `TestLongKnownIssuePhonesAfterStall` now runs this case.
 
+The fixes of [LIV-6](liv-6-combined-faults.md#the-tail) do not change that schedule. On six cores the last result came after 22.5 s at df4fcc2a and 24.3 s at c1dbce5f, in one run each.
+
 | Way to avoid those handshakes | Why not |
 | --- | --- |
 | Trust the next epoch without witnesses for minutes after a proven stall | A retired committee's leaked keys can sign stall proofs too. |

@@ -9,7 +9,7 @@
 **Fix.** The phone also *watches* the stall at another operator, with `GET /v1/resumption`. That gateway responds once it would have served its own backlog, and the phone then sends its request over the same connection.
 The response needs no proof, because a false one causes only that request. In the mock network, the delay is now below 3 s for a gateway that withholds, replays its proof, releases the request or requests the longest turn.
 
-**Cost.** One more handshake and connection per waiting phone, and one request every 12 s.
+**Cost.** One more handshake and connection per waiting phone, and one request every 12 s. With 25,000 waiting phones on three gateways, the largest took 1,083 MiB instead of 723.
 
 **What remains.** A gateway holds 4,096 watches, and none beside 7,168 held requests, since both use its 16,384 connections. A phone without a watch has the old delay: `TestKnownIssueFaultyGatewayDelaysPhone`.
 
@@ -29,6 +29,7 @@ The response needs no proof, because a false one causes only that request. In th
 **Cause.** All feeds of a core shared 100 proofs a second, so from 5,500 feeds on a gateway was silent for 55 s.
 
 **Partial fix.** They share 1,000, so a full one-core gateway is silent for 12.5 s, and a feed leaves it within 16 s. A proof costs about 110 µs, and a proof each second for 12,500 feeds would need 1.4 cores.
+In `BenchmarkIdleFeeds`, 10,000 feeds now take 0.098 cores instead of 0.048.
 `TestKnownIssueFrozenGatewayDelaysIdleFeed` shows the rest.
 
 **Tests.** `TestFaultyGatewayDelaysAPhoneByUnderThreeSecondsAfterAStall`, `TestFaultyGatewayCannotPostponeTheWitnessesAfterAStall`, `TestFalseReportOfAResumptionCostsOneRequest`, `TestFullGatewaysGetAtMostTwoWatchesFromAPhone`,

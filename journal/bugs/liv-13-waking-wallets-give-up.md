@@ -24,6 +24,10 @@ Each figure is one run. In the last row, a traced run showed that the wallets' p
 **Failed attempts.** Postponing hedges and searches by the measured delay of `runtime.Gosched` gained little, because that delay misses starvation by other processes. The round trip of the dial did not help either:
 the connection opens quickly, and the handshake is slow.
 
+**A second attempt.** On six cores, the unchanged scenario gave every wallet its balance at c1dbce5f. In traces with 8,192 wallets at once, most errors were `too many open files`, which ended a read at once. A read now retries that.
+Hedges and searches also wait for the process's own run queue, which [LIV-6](liv-6-combined-faults.md#the-tail) needed. With one shard, 72 wallets had no balance at df4fcc2a, 771 with only the second change, and 7 at 8fe9febe, in one run each.
+Those 7 were not traced. `TestReadOutlastsALackOfFileDescriptors` shows the first change.
+
 **What remains.** A wallet that verifies nothing within 30 s still gives up, and 22,000 requests for the list remain. The effect of a wake-up on transfers' p99 is unchanged.
 
 **Cost.** A read can last four times `QueryTimeout`, unless its context ends earlier. A client whose gateways accept connections and never respond finds the new list after 9 s instead of 3 s.

@@ -21,6 +21,29 @@ Three runs of f144ee96 had a machine of 32 cores to themselves. Each settled all
 without a backlog, so its 16 spare cores need 8 s, after 2 s for the restart of the validators. It was 72 to 89% busy during the drain, and back at 48% afterwards. A result within 5 s of the quorum's return is beyond it.
 The check allows 12 s more there, because two gateways have just restarted.
 
-**What remains.** That arithmetic explains about 10 s. The last few waits, of over 16 s, were not traced, and may come from a phone's backoff. The gaps of 3.3 to 6.9 s with 400 validators on separate machines were not run again.
+## The tail
 
-**Tests.** Those of LIV-1, and `TestStoredFeeOfAnOverdueEpochIsTheLimitIfItsReadOutlastsTheStall`. `TestLongKnownIssueCombinedFaults` runs the scenario.
+A temporary build logged every request of each phone. It ran the scenario's stall and gateway faults on six cores, with two shards of four validators. With 3,300 waiting phones, all had their results 5 s after the stall.
+With 7,000, the drain collapsed, and ended only with the load, 35 s after the stall. The trace showed three causes. The scenario itself was not traced.
+
+| Cause | Fix |
+| --- | --- |
+| A timeout of the witnesses discarded the receipt. The phone asked again, fetched the chain again and searched for the gateway list: 18,600 transfers, 12,800 chains and 15,800 lists after the stall. | It keeps the receipt through two timeouts. A handshake in progress postpones the search to 9 s. |
+| Responses waited 8 to 15 s in the run queue of the load's process, and each phone hedged: 21,000 requests went to witnesses of the other shard. | A hedge waits for up to eight times the run queue's measured delay. |
+| Failures during the stall still counted after a gateway had held the request again, so the next delay could be 8 or 16 s. | A stall proof resets the count. |
+
+The traced run then ended 15 s after the stall. In an untraced pair, the last result came after 41 s at df4fcc2a and after 21 s at c1dbce5f. The scenario ran three times on each, alternately, with 32 cores to itself:
+
+| Commit | Violations of `LIVENESS` | Results later than 16 s | Last result, s | Longest gap, ms |
+| --- | --- | --- | --- | --- |
+| df4fcc2a | 2,748; 3; 2 | 193; 17; 2 | 17.1; 16.6; 16.5 | 2,449; 1,215; 1,139 |
+| c1dbce5f | 193; 3; 1 | 2; 3; 1 | 27.2; 25.6; 22.9 | 1,591; 1,102; 1,328 |
+
+Every other promise held, and all 609,359 transfers settled. **The backlog ended sooner, but one to three phones waited longer than before.** At c1dbce5f a postponement that was measured at the peak could outlast the overload
+by 20 s. Since 8fe9febe it is measured again each second. The 10 s more for late witnesses are another possible cause. The scenario was not run on 8fe9febe.
+
+**What remains.** The scenario does not pass. The gaps of 3.3 to 6.9 s with 400 validators on separate machines were not run again. In the untraced pair, 69 and 151 payments ended as refused. Their cause was not recorded;
+the traces had refusals for the fee limit.
+
+**Tests.** Those of LIV-1, `TestReceiptOutlastsWitnessesThatAreSlowerThanTheirTimeout`, `TestRunQueueOfTheProcessPostponesAHedge`, `TestStallProofEndsTheBackoffOfEarlierFailures` and
+`TestStoredFeeOfAnOverdueEpochIsTheLimitIfItsReadOutlastsTheStall`. `TestLongKnownIssueCombinedFaults` runs the scenario.
