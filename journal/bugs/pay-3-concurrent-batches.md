@@ -65,3 +65,4 @@
 - **Test:** `TestResumedBatchOfEarlierVersionWaitsForRunningBatch`.
 - **After an independent test of these fixes:** one withdrawn row let a file pass a batch of version 3. Now each shared row must be withdrawn, and a resumed batch without an ID waits for every later one with an ID
   (`TestPartlyWithdrawnBatchOfVersion3IsNotPassed`). The end of a large batch was sought only before a gap of 1 s, and now at the end of each block.
+- **A stall of 10 s ended the wait,** and the error advised `--allow-duplicates`. The wait now outlasts a stall or an outage up to `--timeout` (`TestWaitForAnotherBatchOutlastsAStall`).

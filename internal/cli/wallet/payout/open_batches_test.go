@@ -14,6 +14,7 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/cli/wallet/payout"
+	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -330,4 +331,27 @@ func TestPartlyWithdrawnBatchOfVersion3IsNotPassed(t *testing.T) {
 	requireRun(t, disk, buildFile("june", "1 power", "2 water", "5 rent", "3 gas"), ledger, payout.Options{}, 0, "format version 3")
 	requireRun(t, disk, may, ledger, payout.Options{Withdraw: true}, 0, "")
 	requireRun(t, disk, buildFile("june", "1 power", "2 water", "5 rent", "3 gas"), ledger, payout.Options{}, 4, "")
+}
+
+// stallingPayer has only a stale balance for the minute after stalledAt.
+type stallingPayer struct {
+	*mockLedger
+	stalledAt time.Time
+}
+
+func (p stallingPayer) AwaitBalance(ctx context.Context) (*client.Balance, error) {
+	balance, err := p.mockLedger.AwaitBalance(ctx)
+	if elapsed := time.Since(p.stalledAt); elapsed > 0 && elapsed < time.Minute {
+		return nil, &lightclient.StaleError{Balance: balance}
+	}
+	return balance, err
+}
+
+func TestWaitForAnotherBatchOutlastsAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger := newMockLedger()
+		executeRow := commitAsVersion3(t, buildFile("may", "1 power"), ledger)
+		time.AfterFunc(30*time.Second, func() { executeRow(0, client.StatusSettled) })
+		require.NoError(t, runWithPayer(t, buildFile("june", "5 rent"), stallingPayer{ledger, time.Now().Add(time.Second)}, time.Hour))
+	})
 }

@@ -2,10 +2,13 @@ package payout
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/sdk/failover"
+	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -149,7 +152,7 @@ func (r *runner) awaitEarlierBatches(ctx context.Context, minBlockTime protocol.
 		}
 		// After a quorum's clocks were ahead, block time stands almost still, so the elapsed local time counts too.
 		blockTime = r.blockTime.Add(time.Since(r.balanceReadAt))
-		balance, err := r.payer.AwaitBalance(ctx)
+		balance, err := r.outlastStall(ctx)
 		if err != nil {
 			return describeSearchFailure(err)
 		}
@@ -157,6 +160,17 @@ func (r *runner) awaitEarlierBatches(ctx context.Context, minBlockTime protocol.
 			return err
 		}
 		r.searchedTime = balance.Header.Time
+	}
+}
+
+// outlastStall is Payer.AwaitBalance, repeated during a stall or an outage until the watchdog ends ctx.
+func (r *runner) outlastStall(ctx context.Context) (*client.Balance, error) {
+	for {
+		balance, err := r.payer.AwaitBalance(ctx)
+		_, isStale := errors.AsType[*lightclient.StaleError](err)
+		if (!isStale && !client.IsOutage(err)) || !failover.Sleep(ctx, time.Second) {
+			return balance, err
+		}
 	}
 }
 
