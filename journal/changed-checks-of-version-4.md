@@ -1,6 +1,6 @@
 # Review of the checks that changed for version 4
 
-This is a model's review of the tests, checkers and CI scripts that changed from 48128eb to d12d1b6. The model wrote none of them. "Read" means that the verdict rests on the difference and the code around it.
+This is a model's review of the tests, checkers and CI scripts that changed from 48128eb to 44f1f49. The model wrote none of them. "Read" means that the verdict rests on the difference and the code around it.
 "Ran" names the experiment.
 
 ## Still looser
@@ -12,7 +12,7 @@ This is a model's review of the tests, checkers and CI scripts that changed from
 | `TestDeadLeadersCostNoMessagesOnceTheyAreSkipped` | It subtracts the heartbeats of the following leaders, of which there are now two more. With one dead leader a block costs 200 messages, and the limit was 192. Without heartbeats the limit fell to 144, and 140 are sent. | Ran with the total printed. |
 | `TestProvenStallCosts…`, `TestStallPastTheEndOfAnEpoch…` | A phone in a stall dials once more, for its watch, and the mock does not count watches as requests. The counts are exact, and `TestFullGatewaysGetAtMostTwoWatchesFromAPhone` bounds the watches. | Read |
 | `TestLinkedMirrorAddsNoWrite` | Removed with the hard links, so the mirror now costs a write. Its replacements require more durability. | Read |
-| `make check-promises` (new) | `--safety-only` passes a run in which a node exits by itself, a transfer never gets a result, or a timeout prevents every ledger check (`INCOMPLETE`). It also skips `nalora audit` and the health conditions. A node's exit failed it until 1a80193. | Read |
+| `make check-promises` (new) | `--safety-only` passes a run in which a transfer never gets a result, or a timeout prevents every ledger check (`INCOMPLETE`). It also skips `nalora audit` and the health conditions. | Ran 10 times on 3 cores: all were complete, and one had an uncounted wait of 3.16 s at 85% CPU. |
 | `check_staking` of that checker (new) | An executed command may fail with `unavailable:`, and nothing checks that the gateways were down. A false success still fails, and `PAYMENT-KEY` catches a second execution. | Read |
 
 ## Made strict again
@@ -22,6 +22,7 @@ This is a model's review of the tests, checkers and CI scripts that changed from
 | `TestPagedStateEqualsAResidentOne`, `TestImportedSnapshotOpensWithoutItsAccounts` | They subtracted the pager's own counter of extension weight, so a leak in that counter cancelled out. | They subtract the weight of the extensions that are resident. | Ran with an eviction that keeps the weight: both passed before, and the first fails now. |
 | The ledger's workload tests | Every workload block was of version 2, so the tests of paging, eviction and core counts ran no block of version 4. | Only the recorded hashes use version 2. Version 4 must agree on 1 and 4 cores too. | Ran |
 | The simulator's "the wallet goes back" | Any error satisfied it, which now included a `StaleError` with the older balance. | That error is a violation. | Ran seeds 1 to 42 |
+| `make check-promises` | After it had found [a node's exit](bugs/exit-on-damage-during-open.md), 1a80193 fixed that bug but also stopped counting exits. A slow machine does not cause one. | `CRASH` fails the run again. | No node exited in those 10 runs, or in 3 with this rule. A record with an added exit fails. |
 
 ## As strict, or stricter
 
@@ -50,5 +51,14 @@ This is a model's review of the tests, checkers and CI scripts that changed from
 | `crosscheck`, `TestCursorIsAhead…` | As strict. `TestRemoteRecordMustNotRestOnALaterOrAnotherBlock` has the four removed cases, and two more. | Read |
 | Staking | Stricter. The former expectations remain for blocks of version 3. | Read |
 | `TestReceiptsOfARemovedArchiveHaveNotExpired` | A retention that changes with the upgrade now gives "incomplete" instead of "expired", which claims less. | Read |
+| The promise check's restart markers | Sound: only a credit of 0 between union accounts is exempt from having a debit, and it joins the channel's outbox. | Read |
 | Eight expected failures that were removed after df4fcc2 | Each has an ordinary test in its place. | Read; of five, only the name of that test |
 | Proxy keys, `lightclient`, the SDK's mocks, `coldstore`, `statesync`, `web/test/fork.js`, messages and signatures | As strict or stricter | Read |
+
+## New tests
+
+A script searched the 409 new test functions at d12d1b6 for bodies without an assertion, and for sleeps, timeouts and measurements in real time. It did not follow helpers or search the browser's tests.
+
+- Seven have no assertion of their own. The three of them that were read assert through helpers, and the other four delegate to shared scenarios. `TestBalanceAfterShardRestartHasSettledPayment` accepts any error, so it can pass without reading a balance.
+- Eleven tests in real time, among them `TestAuditFindsDamagedReceipts`, ran 10 times each, in eight concurrent processes on three cores. None failed.
+- Two depend on the machine's speed. `TestExternalSlowArchiveServesOldPaymentsAndDelaysNoNewOne`, which was not run, asserts the promised 3 s. `TestGatewayKeepsPayingWithoutRoomForAWholeSegment` needs 10,000 payments within a minute, and took at most 12 s.

@@ -108,7 +108,7 @@ def main() -> int:
                         help="the payment keys that a shard remembers; 0 selects the ledger's default")
     parser.add_argument("--boundary-share", type=float, default=0.5,
                         help="the fraction of the scenarios that start within 0.1 s of an epoch boundary")
-    parser.add_argument("--safety-only", action="store_true", help="report missed deadlines and node exits without failing")
+    parser.add_argument("--safety-only", action="store_true", help="report missed deadlines without failing")
     parser.add_argument("--gateways", type=int, default=3, help="per shard, each of its own operator")
     parser.add_argument("--first-shard-size", type=int, default=4, help="validators, unless a scenario needs 25")
     parser.add_argument("--first-port", type=int, default=10_000, help="the first of 600 ports on a loopback address")

@@ -30,7 +30,7 @@ UNTIMED_PURPOSES = ("key_future_point", "key_submit_one", "control_untimed")
 SENDER_RECEIPT_KINDS = (DEBIT, REJECTED, CANCELLED, IMPORTED)
 DEFAULT_RECENT_KEYS = 524_288
 # A slow machine or a stopped node can cause a violation of these promises. Every other promise is one of safety.
-AVAILABILITY_PROMISES = ("API", "CEREMONY", "CRASH", "CREDIT-LIVENESS", "HEALTH", "LIVENESS", "SDK-ERROR", "SDK-ERROR-UNDER-FAULT",
+AVAILABILITY_PROMISES = ("API", "CEREMONY", "CREDIT-LIVENESS", "HEALTH", "LIVENESS", "SDK-ERROR", "SDK-ERROR-UNDER-FAULT",
                          "SDK-LIVENESS", "STAKING-ERROR", "STALL-PROOF", "STORAGE", "TIMEOUT")
 
 

@@ -55,12 +55,14 @@ class Recorder:
         self.file.write(json.dumps({"type": event_type, "time": get_time_us(), **fields}) + "\n")
 
     def add_failure(self, stage: str, error: BaseException) -> None:
-        """A node's exit under faults is a failure of availability. Before the load, it means that the setup is wrong."""
+        """A node's exit always fails the run. A lost connection under faults is a failure of availability."""
         promise = "RUN"
         if isinstance(error, (TimeoutError, subprocess.TimeoutExpired)):
             promise = "TIMEOUT"
-        elif isinstance(error, (NodeExitError, ConnectionError, EOFError)) and self.has_load_started:
+        elif isinstance(error, NodeExitError):
             promise = "CRASH"
+        elif isinstance(error, (ConnectionError, EOFError)) and self.has_load_started:
+            promise = "API"
         self.add_event("failure", message=f"{stage}: {error!r}", promise=promise)
 
 
