@@ -1,6 +1,6 @@
 # Review of the checks that changed for version 4
 
-This is a model's review of the tests, checkers and CI scripts that changed from 48128eb to 44f1f49. The model wrote none of them. "Read" means that the verdict rests on the difference and the code around it.
+This is a model's review of the tests, checkers and CI scripts that changed from 48128eb to 91c24a6. The model wrote none of them. "Read" means that the verdict rests on the difference and the code around it.
 "Ran" names the experiment.
 
 ## Still looser
@@ -12,6 +12,7 @@ This is a model's review of the tests, checkers and CI scripts that changed from
 | `TestDeadLeadersCostNoMessagesOnceTheyAreSkipped` | It subtracts the heartbeats of the following leaders, of which there are now two more. With one dead leader a block costs 200 messages, and the limit was 192. Without heartbeats the limit fell to 144, and 140 are sent. | Ran with the total printed. |
 | `TestProvenStallCosts…`, `TestStallPastTheEndOfAnEpoch…` | A phone in a stall dials once more, for its watch, and the mock does not count watches as requests. The counts are exact, and `TestFullGatewaysGetAtMostTwoWatchesFromAPhone` bounds the watches. | Read |
 | `TestLinkedMirrorAddsNoWrite` | Removed with the hard links, so the mirror now costs a write. Its replacements require more durability. | Read |
+| The seeded bug "abandoned epoch witnessed" (new) | 09833d4 removed it, because no seed needs its rule any more. The rule stays in `crosscheck/query.go`, for an order that names a closing block. | Ran without the rule: `crosscheck` passes, and so do the simulator's short tests that match `Abandon`, `Epoch` or `Return`. |
 | `make check-promises` (new) | `--safety-only` passes a run in which a transfer never gets a result, or a timeout prevents every ledger check (`INCOMPLETE`). It also skips `nalora audit` and the health conditions. | Ran 10 times on 3 cores: all were complete, and one had an uncounted wait of 3.16 s at 85% CPU. |
 | `check_staking` of that checker (new) | An executed command may fail with `unavailable:`, and nothing checks that the gateways were down. A false success still fails, and `PAYMENT-KEY` catches a second execution. | Read |
 
