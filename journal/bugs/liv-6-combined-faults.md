@@ -41,9 +41,10 @@ The traced run then ended 15 s after the stall. In an untraced pair, the last re
 
 Every other promise held, and all 609,359 transfers settled. **The backlog ended sooner, but one to three phones waited longer than before.** At c1dbce5f a postponement that was measured at the peak could outlast the overload
 by 20 s. Since 8fe9febe it is measured again each second. The 10 s more for late witnesses are another possible cause. The scenario was not run on 8fe9febe.
+On six cores of a busy machine, its last result came after 28 s and 16 s, so those runs vary widely.
 
 **What remains.** The scenario does not pass. The gaps of 3.3 to 6.9 s with 400 validators on separate machines were not run again. In the untraced pair, 69 and 151 payments ended as refused. Their cause was not recorded;
-the traces had refusals for the fee limit.
+the traces had refusals for the fee limit. The two runs of 8fe9febe had none.
 
 **Tests.** Those of LIV-1, `TestReceiptOutlastsWitnessesThatAreSlowerThanTheirTimeout`, `TestRunQueueOfTheProcessPostponesAHedge`, `TestStallProofEndsTheBackoffOfEarlierFailures` and
 `TestStoredFeeOfAnOverdueEpochIsTheLimitIfItsReadOutlastsTheStall`. `TestLongKnownIssueCombinedFaults` runs the scenario.
