@@ -10,3 +10,6 @@
 - **After an independent test of the fix:** it refused an amount followed by its two parts, and counts and dates under `Hours paid` or `Paid until`. Such headings are now exempt.
 - **Remains:** under an unknown heading, a column that follows from a percentage, or from a deduction left of the amount, is ignored (`TestKnownIssueUnknownHeadingHidesPayableColumn`). Allowing terms on the left was
   rejected, because `Base,Amount,Bonus` has the same equation. Percentages were not tried.
+
+**A second regression.** The exemption for counts and dates matched its words anywhere, so an independent test of 685557f was paid the full amount beside `To be paid this week`. It now matches only a whole short heading.
+Five such headings joined the test, and both finders' scripts pass.

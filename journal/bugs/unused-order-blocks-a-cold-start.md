@@ -9,3 +9,6 @@
 **Tests.** `TestRevokedOrderDoesNotDelayAStalledShardAfterARestart`, which fails without the fix, and the finder's script.
 
 **Limit, by reading.** A validator that has installed a snapshot and has not recovered since still waits for the order's shard.
+
+**A gap.** The same test then showed that a validator with a new `signer/` learns the order from its peers, but not the revocation. A recovered validator now asks for it until it has either proof:
+`TestRecoveredValidatorAsksForTheRevocationOfAnOrderThatNamesItsShard`, and the finder's second script.

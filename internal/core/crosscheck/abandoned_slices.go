@@ -112,6 +112,10 @@ func (c *Checker) discardSlices(now time.Time, shard protocol.ShardID, order *ce
 
 func (c *Checker) requestRevocations() {
 	for _, record := range c.orders {
+		if slices.Contains(record.StalledShards, c.shard) && !record.isRevoked() && !record.isRevocationSaved &&
+			getViewPosition(c.credited[record.Shard]).view < record.view && c.config.IsRecovered != nil && c.config.IsRecovered() {
+			record.revocations[record.Shard].needsCheck = true // The next start would need that shard: see mayHoldRevertedCredit.
+		}
 		for _, shard := range record.listAffectedShards() {
 			if check := record.revocations[shard]; check.needsCheck {
 				check.needsCheck = false

@@ -37,6 +37,18 @@ func TestViewAboveAnOrderHaltsOnlyANodeOfAnotherBranch(t *testing.T) {
 	}
 }
 
+func TestRecoveredValidatorAsksForTheRevocationOfAnOrderThatNamesItsShard(t *testing.T) {
+	f := newFixture(t, 2)
+	order := f.buildOrderAt(1)
+	order.Shard, order.StalledShards = 1, []protocol.ShardID{0}
+	f.checker.orders = append(f.checker.orders, newOrderRecord(order))
+	for _, isRecovered := range []bool{false, true} {
+		f.checker.config.IsRecovered = func() bool { return isRecovered }
+		f.checker.requestRevocations()
+		require.Equal(t, isRecovered, len(f.sentMessages) > 0)
+	}
+}
+
 func TestRevokedOrderDoesNotDelayAStalledShardAfterARestart(t *testing.T) {
 	f := newFixture(t, 2)
 	order := f.buildOrderAt(1)

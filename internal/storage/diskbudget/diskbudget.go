@@ -22,8 +22,8 @@ const (
 	// The last 1/reserveDivisor of the budget, up to maxReserveBytes, is for transfers in flight and the next checkpoint.
 	reserveDivisor  = 6
 	maxReserveBytes = 8 << 30
-	// A larger checkpoint adds to the reserve, but counts for at most 1/maxCheckpointDivisor of the budget. Otherwise a budget without
-	// room for two would stop the node for good.
+	// A larger checkpoint adds to the reserve, unless it exceeds 1/maxCheckpointDivisor of the budget. The stored checkpoint, its
+	// increments and the blocks since then could otherwise reach the reserve, which would stop the node for good.
 	maxCheckpointDivisor = 4
 
 	// Measurements are minPause apart. They take at most 1/pauseFactor of the time, unless maxBytesPerSecond could pass a threshold unseen.
@@ -56,7 +56,10 @@ func (u Usage) getBaseReserveBytes() uint64 {
 // computeReserveBytes returns the base reserve divided by divisor. Half of that remains after the checkpoint.
 func (u Usage) computeReserveBytes(divisor uint64) uint64 {
 	baseBytes := u.getBaseReserveBytes() / divisor
-	return max(baseBytes, baseBytes/2+min(u.CheckpointBytes, u.BudgetBytes/maxCheckpointDivisor))
+	if u.CheckpointBytes > u.BudgetBytes/maxCheckpointDivisor {
+		return baseBytes
+	}
+	return max(baseBytes, baseBytes/2+u.CheckpointBytes)
 }
 
 func (u Usage) getReserveBytes() uint64 { return u.computeReserveBytes(1) }

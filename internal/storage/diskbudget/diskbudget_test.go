@@ -91,7 +91,7 @@ func TestSlowMeasurementDoesNotPostponeTheNextPastTheReserve(t *testing.T) {
 
 func TestReserveHasRoomForALargeCheckpoint(t *testing.T) {
 	for checkpointBytes, thresholds := range map[uint64][2]uint64{
-		50: {1000, 1100}, 100: {1000, 1050}, 250: {850, 900}, 900: {800, 850},
+		50: {1000, 1100}, 100: {1000, 1050}, 250: {850, 900}, 300: {800, 850}, 301: {1000, 1100},
 	} {
 		for index, hasCrossed := range []func(Usage) bool{Usage.IsReached, Usage.IsExhausted} {
 			usage := Usage{UsedBytes: thresholds[index], BudgetBytes: 1200, CheckpointBytes: checkpointBytes}

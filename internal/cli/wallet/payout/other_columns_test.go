@@ -13,6 +13,10 @@ func TestColumnWithThePayableAmountIsARival(t *testing.T) {
 		_, err := readText(t, "Recipient,Amount,"+heading+"\n@,1250.00,1000.00", majorUnits)
 		require.ErrorContains(t, err, "two amount columns", heading)
 	}
+	for _, heading := range []string{"To be paid this week", "Unpaid to date", "Zu zahlen am 15.01.", "Resulting salary", "Excl. advance"} {
+		_, err := readText(t, "Recipient;Amount;Advance;"+heading+"\n@;1250.00;250.00;1000.00", majorUnits)
+		require.ErrorContains(t, err, "two amount columns", heading)
+	}
 	const derived = "Recipient;Amount;Ennakko;Name;Lisä;Maksettava\n@;1250.00;-250.00;Ann;;1000.00\n@;80.00;;Ben;5.50;85.50\n"
 	_, err := readText(t, derived, majorUnits)
 	require.ErrorContains(t, err, `two amount columns, B ("Amount") and F ("Maksettava")`)

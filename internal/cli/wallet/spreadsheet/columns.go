@@ -12,10 +12,12 @@ var (
 	// remainderHeadingPattern matches further such headings, unless quantityHeadingPattern shows a count or a date.
 	remainderHeadingPattern = regexp.MustCompile(`(?i)zahlen|[uü]e?berweis|betalen|paga[rz]|zap[łl]at|wyp[łl]at|l[ií]quido|r[ée]gler|` +
 		`(^|[^\pL])((un)?paid|open|offen|openstaand|send|wire|verser|receives|solde|saldo|rest[eo]?|restante|pendiente)($|[^\pL])`)
-	quantityHeadingPattern = regexp.MustCompile(`(?i)\b(hours?|days?|weeks?|leave|holidays?|tickets?|date|until|since|last|bis|am|voor)\b`)
+	// quantityHeadingPattern matches only whole headings, since a longer one such as "To be paid this week" names money again.
+	quantityHeadingPattern = regexp.MustCompile(`(?i)^\W*((hours?|days?|weeks?|date|last)\W+\pL+|` +
+		`((zu|te)\W+)?\pL+\W+(hours?|days?|weeks?|leave|holidays?|tickets?|date|until|since|bis|am|voor))\W*$`)
 	// partHeadingPattern matches a part of the amount or a comparison with it, either of which equals the amount minus another column.
-	partHeadingPattern = regexp.MustCompile(`(?i)\b(expenses?|interest|principal|shipping|salary|commission|tips?|allowances?|ytd|` +
-		`change|variance|excl)\b`)
+	partHeadingPattern = regexp.MustCompile(`(?i)\b(expenses?|interest|principal|shipping|commission|tips?|allowances?|ytd|` +
+		`change|variance|excl\W+(vat|tax))\b|^\W*salary\W*$`)
 	componentHeadingPattern = regexp.MustCompile(`^(total)?(gross|brutto|base|basic|tax|vat|fee|deduction|discount|bonus|overtime)s?` +
 		`(amount|amt|betrag|pay)?$|` +
 		`^(pay(ee|er|roll|slip))(id|no|nr|number|code)?$|^(pay(ment|out|roll)?|transfer|due|value|total|net|paid|open|send)` +
