@@ -4,6 +4,6 @@
 
 **Cause.** The units have `ProtectSystem=strict`, and cannot know an operator's archive path. The manual did not say so.
 
-**Fix.** The manual gives the `ReadWritePaths` line. It was not tested under systemd: the tester's script only searches the manual for that setting.
+**Fix.** The manual gives the `ReadWritePaths` line. It was not tested under systemd: the finder's script only searches the manual for that setting.
 
 The row's other faults are in [their own file](arc-18-template-and-permissions.md).

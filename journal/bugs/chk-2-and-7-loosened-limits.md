@@ -16,3 +16,5 @@
 
 **Later.** [The fix of LIV-7](liv-7-slow-member-beside-faulty-ones.md) made the test of busy members pass, with each transfer's wait bounded by 3 s. The test of a distant member now bounds waits too, by 3 s at 50 ms
 and by the formula beyond. The test that bounded only the gap is gone.
+
+The limit of 16,384 outstanding transactions is back. [A later review](../changed-checks-of-version-4.md) lists what is still looser.

@@ -21,4 +21,4 @@ A Byzantine member could have done the same, or could have turned such a certifi
 **Left open.** If the order names a closing block, the next epoch begins before any block has recorded it. That needs snapshots from between that block's notarization and its finalization. Taking the view from the signed order instead
 would stall a shard in which half of the stake has signed an order that is never certified, and no block can close an epoch early. `TestKnownIssueOrderNamesAClosingBlock` shows it.
 
-**Test.** `TestVoteLogOfAnAbandonedEpochDoesNotStopTheShard`, which fails without the fix. The tester's script passes.
+**Test.** `TestVoteLogOfAnAbandonedEpochDoesNotStopTheShard`, which fails without the fix. The finder's script passes.

@@ -8,7 +8,7 @@
 
 **Fix.** The guide's block enables HTTP/2, and says why.
 
-**Test.** The tester's script with `listen … ssl http2`, which was its control. No test in the repository runs nginx.
+**Test.** The finder's script with `listen … ssl http2`, which was its control. No test in the repository runs nginx.
 
 **Left open.** Behind a proxy without HTTP/2, a payout's error does not name the cause.
 
