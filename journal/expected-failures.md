@@ -4,11 +4,11 @@ Go has no expected failure, and each open bug needs a test that says whether it 
 
 | Option | Verdict |
 | --- | --- |
-| The testers' scripts on real processes | They need root, nginx, nftables and a harness each, and take up to 19 minutes. Not used. |
+| The finders' scripts on real processes | They need root, nginx, nftables and a harness each, and take up to 19 minutes. Not used. |
 | A helper that swallows failures inside `go test` | The fixtures take a `*testing.T`, whose failure cannot be undone, and a panic on another goroutine ends the binary. Not built. |
 | Tests that really fail, and a runner with one process for each | Chosen. A marker in the assertion's message tells the bug from a failed setup, and a fixed test only loses its marker. |
 
-The first 39 tests took 55 s on three cores, with their compilation. Most use the packages' own mocks and virtual time, so they show the cause and not the testers' figures.
+The first 39 tests took 55 s on three cores, with their compilation. Most use the packages' own mocks and virtual time, so they show the cause and not the finders' figures.
 
 ## What could not be shown
 

@@ -17,4 +17,4 @@ Peers send a lost node the order that names it. The registry records the height 
 
 **Limits.** A lost node serves its blocks until it reaches a node of the new branch. One whose block time is ahead of the order is recognized only within its own epoch.
 
-**Test.** `TestNodeThatReturnsInAnotherEpochThanItsShardHalts` and `TestSnapshotOfTheNewBranchDoesNotHideAbandonedBlocks`. The tester's three scripts pass.
+**Test.** `TestNodeThatReturnsInAnotherEpochThanItsShardHalts` and `TestSnapshotOfTheNewBranchDoesNotHideAbandonedBlocks`. The finder's three scripts pass.

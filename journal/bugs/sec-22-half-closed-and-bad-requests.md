@@ -11,4 +11,4 @@
 
 **Cost.** Behind a cleartext proxy, a single request whose client has disconnected holds its memory for up to 3 s more. A half-closed RPC is still cancelled, with an error.
 
-**Tests.** `TestHalfClosedRequestGetsItsReceipt` and `TestBadRequestsGetTheirRefusals` replace the expected failures. Only the tester's script runs nginx.
+**Tests.** `TestHalfClosedRequestGetsItsReceipt` and `TestBadRequestsGetTheirRefusals` replace the expected failures. Only the finder's script runs nginx.
