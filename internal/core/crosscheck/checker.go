@@ -78,6 +78,7 @@ type Checker struct {
 	network protocol.NetworkID
 
 	credited       creditedHeaders
+	outboxSizes    []uint64        // By source shard, the size of its outbox under its element of credited.
 	discarded      creditedHeaders // The newest of the buffered slices that an order has dropped.
 	creditedLog    creditedLog
 	previousTip    *protocol.CertifiedHeader // The tip before the commit in progress, or nil.
@@ -108,8 +109,9 @@ func Open(config Config) (*Checker, error) {
 	committed := config.Chain.GetCommitted()
 	c := &Checker{
 		config: config, shard: committed.Header.Shard, network: committed.Header.Network, busyPeers: map[peer.ID]bool{},
-		credited: make(creditedHeaders, len(committed.Channels)), abandonedPeers: map[peer.ID]bool{},
-		discarded: make(creditedHeaders, len(committed.Channels)), outboxQueries: make([]outboxQuery, len(committed.Channels)),
+		credited: make(creditedHeaders, len(committed.Channels)), outboxSizes: make([]uint64, len(committed.Channels)),
+		abandonedPeers: map[peer.ID]bool{},
+		discarded:      make(creditedHeaders, len(committed.Channels)), outboxQueries: make([]outboxQuery, len(committed.Channels)),
 		survey: surveyState{forwardedAt: map[surveyRequest]time.Time{}, responses: map[peer.ID]surveyResponse{}},
 		unknownPeers: unknownPeers{
 			limiter: rate.NewLimiter(unknownMessagesPerSecond, unknownMessagesPerSecond), heights: map[peer.ID]uint64{},
@@ -128,6 +130,7 @@ func Open(config Config) (*Checker, error) {
 func (c *Checker) handleCommit(_ time.Time, results []*ledger.Result, tip *protocol.CertifiedHeader) {
 	for _, result := range results {
 		c.credited.addSlices(result.Block.Body.Slices)
+		raiseOutboxSizes(c.outboxSizes, result.Block.Body.Slices)
 	}
 	c.revokeCreditedOrders()
 	c.saveCreditedHeaders()

@@ -29,6 +29,20 @@ type creditedLog struct {
 type creditedRecord struct {
 	height  uint64 // The headers cover the blocks up to it.
 	headers creditedHeaders
+	// outboxSizes holds, by source shard, the size of its outbox under its element of headers.
+	outboxSizes []uint64
+}
+
+func newCreditedRecord(shardCount int) creditedRecord {
+	return creditedRecord{headers: make(creditedHeaders, shardCount), outboxSizes: make([]uint64, shardCount)}
+}
+
+// raiseOutboxSizes raises sizes, which is indexed by source shard, to the outbox sizes that added proves.
+func raiseOutboxSizes(sizes []uint64, added []protocol.Slice) {
+	for index := range added {
+		source := added[index].Source.Header.Shard
+		sizes[source] = max(sizes[source], added[index].Channel.Channel.Outbox.Size)
+	}
 }
 
 func (r *creditedRecord) Code(c *codec.Codec) {
@@ -37,9 +51,11 @@ func (r *creditedRecord) Code(c *codec.Codec) {
 	codec.List(c, (*[]*protocol.CertifiedHeader)(&r.headers), protocol.MaxShards, func(header **protocol.CertifiedHeader, c *codec.Codec) {
 		codec.Optional(c, header, (*protocol.CertifiedHeader).Code)
 	})
+	codec.List(c, &r.outboxSizes, protocol.MaxShards, func(size *uint64, c *codec.Codec) { c.Varint(size) })
 }
 
-// creditedHeaders holds, by source shard, the newest header that a finalized slice carried, or nil.
+// creditedHeaders holds, by source shard, the newest header that a finalized slice carried, or nil. It lacks those of the blocks
+// that a snapshot has skipped.
 type creditedHeaders []*protocol.CertifiedHeader
 
 // isEarlier compares the views of two certificates. A block that a restart ceremony has abandoned can have the greater height.
@@ -88,8 +104,8 @@ func (c *Checker) readCreditedRecord() creditedRecord {
 		c.config.Logger.Warn("discarding the stored headers of other shards",
 			"error", errors.Join(err, c.config.FS.RemoveAll(c.config.CreditedPath)))
 	}
-	if err != nil || len(record.headers) != len(c.credited) {
-		return creditedRecord{headers: make(creditedHeaders, len(c.credited))}
+	if err != nil || len(record.headers) != len(c.credited) || len(record.outboxSizes) != len(c.credited) {
+		return newCreditedRecord(len(c.credited))
 	}
 	return record
 }
@@ -109,7 +125,7 @@ func (c *Checker) loadCreditedHeaders() {
 	}
 	c.creditedLog.isLoading = true
 	var stored creditedRecord
-	found, tipHeight := make(creditedHeaders, len(c.credited)), committed.Header.Height
+	found, tipHeight := newCreditedRecord(len(c.credited)), committed.Header.Height
 	c.config.Executor.Go(func() {
 		stored = c.readCreditedRecord()
 		for height := tipHeight; len(missingShards) > 0 && height > stored.height && tipHeight-height < maxScannedBlocks; height-- {
@@ -117,13 +133,15 @@ func (c *Checker) loadCreditedHeaders() {
 			if err != nil {
 				return // Older blocks are deleted or not backfilled, and other members respond too.
 			}
-			found.addSlices(block.Body.Slices)
-			missingShards = slices.DeleteFunc(missingShards, func(shard int) bool { return found[shard] != nil })
+			found.headers.addSlices(block.Body.Slices)
+			raiseOutboxSizes(found.outboxSizes, block.Body.Slices)
+			missingShards = slices.DeleteFunc(missingShards, func(shard int) bool { return found.headers[shard] != nil })
 		}
 	}, func(time.Time) {
 		c.creditedLog = creditedLog{height: stored.height}
-		for shard, header := range found {
+		for shard, header := range found.headers {
 			c.credited[shard] = pickHigher(c.credited[shard], pickHigher(header, stored.headers[shard]))
+			c.outboxSizes[shard] = max(c.outboxSizes[shard], found.outboxSizes[shard], stored.outboxSizes[shard])
 		}
 		c.revokeCreditedOrders()
 	})
@@ -137,7 +155,7 @@ func (c *Checker) saveCreditedHeaders() {
 		return
 	}
 	state.isSaving, state.height = true, height
-	encoded := codec.Encode(&creditedRecord{height: height, headers: c.credited})
+	encoded := codec.Encode(&creditedRecord{height: height, headers: c.credited, outboxSizes: c.outboxSizes})
 	c.config.Executor.Go(func() {
 		if err := c.rewriteLog(c.config.CreditedPath, [][]byte{encoded}); err != nil {
 			c.config.Logger.Warn("cannot store the headers of other shards", "error", err)

@@ -52,9 +52,11 @@ func (c *Checker) LacksRestartMarker(slice *protocol.Slice) bool {
 		if record.Shard != header.Shard || header.Epoch <= record.Epoch {
 			return false
 		}
-		credited := c.credited[header.Shard]
-		mayLackMarker := c.config.Chain.GetCommitted().Channels[header.Shard].PeerEpoch <= record.Epoch ||
-			(credited != nil && credited.Certificate.Vote.HeaderHash == record.BlockHash)
+		credited, channel := c.credited[header.Shard], &c.config.Chain.GetCommitted().Channels[header.Shard]
+		// After a snapshot the inbox can extend beyond the outbox under credited, and then holds the marker.
+		endsAtOrderBlock := credited != nil && credited.Certificate.Vote.HeaderHash == record.BlockHash &&
+			channel.Inbox.Size <= c.outboxSizes[header.Shard]
+		mayLackMarker := channel.PeerEpoch <= record.Epoch || endsAtOrderBlock
 		return mayLackMarker && !slices.ContainsFunc(c.orders, func(named *orderRecord) bool {
 			return len(slice.Entries) > 0 && slice.Entries[0].TransactionID == named.hash && named.view >= record.view
 		})

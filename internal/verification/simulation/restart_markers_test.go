@@ -119,3 +119,38 @@ func TestLostNodeThatReturnsDuringTheCeremonyCreatesNoMoney(t *testing.T) {
 	assert.Equal(t, height, s.validators[0].getHeight(), "the third shard's credits may spend a transfer that the order reverts")
 	assert.Contains(t, s.validators[0].describeConditions(), "shard 2 has accepted a block of the stalled shard 1")
 }
+
+// The newest header that the restored validators have credited is that of the order's block, and their snapshot skips the marker.
+func TestSnapshotThatSkipsTheRestartMarkerDoesNotStopCredits(t *testing.T) {
+	const epochDuration = 8 * time.Second
+	for name, waitForOrderBlock := range map[string]func(s *shard){
+		"open epoch": func(s *shard) {
+			outbox := s.getFinalizedVersion().Channels[1].Outbox
+			s.RunUntil(epochDuration, func() bool { return s.getFinalizedVersion().Channels[1].Outbox != outbox })
+		},
+		"closing block": func(s *shard) { s.RunUntil(epochDuration, func() bool { return s.getCommittee().Document.Epoch > 0 }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startQuietWorld(t, 13, epochDuration)
+			destination := s.shards[1]
+			restored := destination.validators[:2]
+			waitForOrderBlock(s)
+			s.RunFor(10 * time.Millisecond) // Every validator commits the block.
+			for _, h := range s.validators {
+				h.restartProcess(time.Millisecond)
+				h.disk.needsRestoredFlag = true
+			}
+			s.RunFor(3 * time.Second)
+			backUpHosts(restored...)
+			s.startCeremony()
+			s.RunFor(epochDuration)
+			require.Greater(t, restored[0].getChannel(s.id).PeerEpoch, s.validators[0].restartOrder.Epoch)
+			s.plan.maxCatchUpBytes = 1
+			restoreDisks(restored...)
+			s.RunFor(2 * time.Second)
+			requireCreditedOutbox(t, s, destination, s.validators[0].getChannel(destination.id).Outbox.Size+1)
+			require.Nil(t, s.violation)
+		})
+	}
+}
