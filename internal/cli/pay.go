@@ -160,6 +160,8 @@ func (o *payOptions) payFile(command *cobra.Command, path string) error {
 		return o.runFile(command, wallet, file, networkErr)
 	case networkErr != nil:
 		return file.Refusal
+	case file.IsResumable:
+		printOmissions(command, file.Omissions)
 	}
 	if err = o.runFile(command, wallet, file, nil); err != nil && !errors.Is(err, file.Refusal) {
 		return errors.Join(file.Refusal, err)

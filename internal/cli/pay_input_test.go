@@ -13,7 +13,7 @@ func TestPayFlagsSelectOneReading(t *testing.T) {
 	payee, other := user.createWallet("payee.key", "0"), user.createWallet("other.key", "0")
 	user.writeFile("may.csv", fmt.Sprintf("Address;Beneficiary account;Amount;Net pay;Ref;Memo\n%s;%s;30.00;22.00;a;b\n", other, payee))
 	arguments := []string{"pay", "may.csv", "--decimals", "2"}
-	for _, flag := range [][]string{{"--recipient-column", "B"}, {"--amount-column", "net pay"}, {"--reference-column", "none"}} {
+	for _, flag := range [][]string{{"--recipient-column", "B"}, {"--reference-column", "none"}, {"--amount-column", "net pay"}} {
 		user.requireFailure("as "+flag[0], arguments...)
 		user.requireFailure("the value is empty", append(arguments, flag[0], "")...)
 		arguments = append(arguments, flag...)

@@ -8,8 +8,19 @@
 - **Cost:** such files need `--amount-column`, also where the derived column is only a cost to the payer.
 - **Test:** `TestColumnWithThePayableAmountIsARival`.
 - **After an independent test of the fix:** it refused an amount followed by its two parts, and counts and dates under `Hours paid` or `Paid until`. Such headings are now exempt.
-- **Remains:** under an unknown heading, a column that follows from a percentage, or from a deduction left of the amount, is ignored (`TestKnownIssueUnknownHeadingHidesPayableColumn`). Allowing terms on the left was
-  rejected, because `Base,Amount,Bonus` has the same equation. Percentages were not tried.
+- **Remained:** under an unknown heading, a column that follows from a percentage, or from a deduction left of the amount, was ignored.
 
 **A second regression.** The exemption for counts and dates matched its words anywhere, so an independent test of 685557f was paid the full amount beside `To be paid this week`. It now matches only a whole short heading.
 Five such headings joined the test, and both finders' scripts pass.
+
+## The default is now a refusal
+
+- **Cause of all three faults:** a column was ignored unless a list or an equation recognized it, so each gap in them paid a wrong amount.
+- **Fix:** each visible column of numbers that differs from the amounts refuses the file. Both lists of payable headings and the search for equations are deleted. Values exclude dates, percentages, codes and counters.
+  One list remains, of whole headings that cannot be the amount, and a gap in it only refuses. Money terms are in it only to the left of the amounts: `Net amount,VAT,Gross` and `Amount,Share %,Commission` end with what is owed.
+- **Not chosen:** no headings at all. `Employee ID` with 1017 and `Maksettava` with 1017 have the same values, so every file with an identifier would be refused. Excluding whole numbers beside amounts with
+  decimals would pay `1250.00,20,1000`.
+- **Earlier batches:** if this is the only refusal and the batch has a record or a used key, it continues with the column that it began with. Another column under its name is a conflict.
+- **Cost:** a file with numbers under an unknown heading, or with the parts of the amount after it (`Amount,Salary,Expenses`), needs `--amount-column` or `--expected-total`. A genesis needs such a column deleted.
+- **Tests:** `TestColumnOfNumbersIsAmbiguousUnderAnyHeading`, `TestColumnsThatCannotBeTheAmountAreIgnored`, `TestBatchThatHasStartedWithTwoAmountColumnsIsResumed`. One case of
+  `TestUnitOutsideTheAmountColumnIsChecked` now has a price that equals the amount, since a different one is refused.

@@ -19,7 +19,7 @@ var allocationColumns = []spreadsheet.Column{
 	columnAddress: {
 		Names: []string{"address"}, IsRequired: true, IsValue: spreadsheet.ResemblesAddress, IsRival: func(string) bool { return true },
 	},
-	columnBalance:  {Names: []string{"balance"}, IsRequired: true, IsAmount: true, IsRival: spreadsheet.IsAmountRival},
+	columnBalance:  {Names: []string{"balance"}, IsRequired: true, IsAmount: true},
 	columnCurrency: spreadsheet.CurrencyColumn,
 }
 

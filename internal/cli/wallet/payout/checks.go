@@ -19,14 +19,14 @@ func (r *runner) checkRun(ctx context.Context, openIndexes []int, account *proto
 	if err := r.journal.checkImportedNonces(); err != nil {
 		return Cost{}, err
 	}
-	if len(openIndexes) == 0 {
+	if r.journal.acceptResumableFile(); len(openIndexes) == 0 {
 		return Cost{}, r.checkFinishedBatch()
 	}
 	if err := r.checkRefusedFile(ctx, openIndexes, account); err != nil {
 		return Cost{}, err
 	}
 	// Under a mistyped name every row is unpaid, so the follow-up would have the paid rows too.
-	if r.Withdraw && r.journal.commitment == nil && !r.journal.hasSentRows() {
+	if r.Withdraw && !r.journal.hasStarted() {
 		return Cost{}, fmt.Errorf("batch %q has sent no row, so there is nothing to withdraw; pass the --batch of the earlier run",
 			r.journal.batchName)
 	}

@@ -42,7 +42,6 @@ func listColumns(options FileOptions) []spreadsheet.Column {
 		columnAmount: {
 			Names: []string{"amount"}, IsRequired: true, IsAmount: true,
 			IsSynonym: func(heading string) bool { return spreadsheet.IsAmountHeading(heading, options.Currency.Code) },
-			IsRival:   spreadsheet.IsAmountRival,
 			Selection: options.AmountColumn, FlagName: "--amount-column",
 		},
 		columnReference: {

@@ -51,8 +51,10 @@ type File struct {
 	Omissions
 	// Refusal, if not nil, is why no row may be paid. See ReadRefusedFile.
 	Refusal error
-	network protocol.NetworkID
-	payer   protocol.Address
+	// IsResumable states that the only cause of Refusal is a second amount column, so that a batch which has started can continue.
+	IsResumable bool
+	network     protocol.NetworkID
+	payer       protocol.Address
 }
 
 // Omissions lists what a file contains besides its payments, so that nothing is dropped silently.
@@ -120,6 +122,7 @@ func ReadFile(path string, options FileOptions) (*File, error) {
 }
 
 func (r *fileReader) readTable(input *os.File, options FileOptions) error {
+	options.SkipsOtherAmounts = options.SkipsOtherAmounts || options.ExpectedTotal != nil // The total identifies the column.
 	table, err := spreadsheet.Open(input, listColumns(options), options.Options)
 	if err != nil {
 		return err

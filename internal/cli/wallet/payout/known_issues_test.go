@@ -11,12 +11,6 @@ import (
 	"github.com/nalora/nalora/internal/testnet/knownissue"
 )
 
-func TestKnownIssueUnknownHeadingHidesPayableColumn(t *testing.T) {
-	if file, err := readText(t, "Recipient,Amount,Pidätys %,Maksettava\n@,1250.00,20,1000.00", majorUnits); err == nil {
-		assert.EqualValues(knownissue.ExpectFailure(t), 100000, file.Total, "the last column is the amount after a deduction of 20%")
-	}
-}
-
 func TestKnownIssueSimilarReferenceIsRefused(t *testing.T) {
 	ledger := newMockLedger()
 	payment := client.Payment{Key: "single", Recipient: recipient, Amount: 1, Reference: []byte("INV-100-1")}

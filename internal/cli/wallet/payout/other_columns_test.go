@@ -1,10 +1,17 @@
 package payout_test
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/cli/wallet/payout"
+	"github.com/nalora/nalora/internal/cli/wallet/spreadsheet"
 )
 
 func TestColumnWithThePayableAmountIsARival(t *testing.T) {
@@ -17,16 +24,74 @@ func TestColumnWithThePayableAmountIsARival(t *testing.T) {
 		_, err := readText(t, "Recipient;Amount;Advance;"+heading+"\n@;1250.00;250.00;1000.00", majorUnits)
 		require.ErrorContains(t, err, "two amount columns", heading)
 	}
-	const derived = "Recipient;Amount;Ennakko;Name;Lisä;Maksettava\n@;1250.00;-250.00;Ann;;1000.00\n@;80.00;;Ben;5.50;85.50\n"
-	_, err := readText(t, derived, majorUnits)
-	require.ErrorContains(t, err, `two amount columns, B ("Amount") and F ("Maksettava")`)
+}
+
+func TestColumnOfNumbersIsAmbiguousUnderAnyHeading(t *testing.T) {
 	for _, text := range []string{
-		derived + "@;10.00;1.00;Cy;;3.00", "Recipient;Amount;Tax;Gross\n@;100.00;20.00;120.00",
-		"Recipient;Amount;Salary;Expenses\n@;100.00;80.00;20.00", "Recipient;Amount;Hours paid;Paid until\n@;100.00;8;05.01.2027",
-		"Recipient;Salary;Tax;Amount\n@;120.00;20.00;100.00", "Recipient;Amount;Paid on\n@;100.00;01.02.2027",
+		"Amount;Pidätys %;Maksettava\n@;1250.00;20;1000.00", "Ennakko;Amount;Maksettava\n@;250.00;1250.00;1000.00",
+		"Maksettava;Amount\n@;1000;1250.00", "Amount;Maksettava\n@;1250.00;1000", "Amount;;Name\n@;1250.00;1000.00;Ann",
+		"Amount;Maksettava\n@;1250.00;0", "Amount;Maksettava\n@;1250.00;1.000,00 €", "Amount;Maksettava\n@;1250.00;EUR 1000",
+		"Amount;Maksettava\n@;1250.00;(1,000)", "Amount;Maksettava\n@;1250.00;1000.00 net", "Amount;Maksettava\n@;1250.00;=B2*0.8",
+		"Amount;Maksettava\n@;1250.00;1250.00\n@;80.00;", "Amount;Maksettava\n@;1.00;hold\n@;2.00;hold\n@;3.00;2.50",
+		"Amount;Maksettava\n@;1.00;-\n@;2.00;-\n@;3.00;2", "Amount;Invoice\n@;1250.00;1000.00", "Amount;Net for 40 hours\n@;1250;1000",
+		"Amount;VAT;Gross\n@;100.00;20.00;120.00", "Amount;Share %;Commission\n@;100.00;20;20.00", "Amount;Pay after tax\n@;100;80",
 	} {
-		_, err = readText(t, text, majorUnits)
+		_, err := readText(t, "Recipient;"+text, majorUnits)
+		require.ErrorIs(t, err, spreadsheet.ErrOtherAmountColumn, text)
+		require.ErrorContains(t, err, "--amount-column")
+		selected := majorUnits
+		selected.AmountColumn = "Amount"
+		file, err := readText(t, "Recipient;"+text, selected)
 		require.NoError(t, err, text)
+		confirmed := majorUnits
+		confirmed.ExpectedTotal = new(strings.TrimSuffix(euro.FormatAmount(file.Total), " EUR"))
+		_, err = readText(t, "Recipient;"+text, confirmed)
+		require.NoError(t, err, text)
+	}
+}
+
+func TestColumnsThatCannotBeTheAmountAreIgnored(t *testing.T) {
+	for _, text := range []string{
+		"Recipient;Amount;a;b;c;d;e;f\n@;100.00;05.01.2027;2027-01-05;20270105;12.2027;May 2027;8:30",
+		"Recipient;Amount;a;b;c;d;e;f\n@;100.00;00123;INV-1001;20%;+49 30 1234567;DE89370400440532013000;Main St 5",
+		"Recipient;Amount;a;b\n@;1250.00;1250;-1,250.00", "Recipient;Amount;a\n@;1.00;rent\n@;2.00;4711\n@;3.00;gas",
+		";Recipient;Amount\n0;@;100.00", "Recipient;Amount;a\n@;100.00;1001\n@;200.00;1002",
+		"Employee ID;Recipient;Amount;Invoice #;Cost centre;Personalnummer;Year\n17;@;100.00;4711;300;52;2027",
+		"Recipient;Amount;Hours paid;Unpaid leave;VAT;Tax rate\n@;100.00;7.5;2;20.00;0.2",
+		"Recipient;Gross salary;Bonus;Tax;Amount\n@;110.00;10.00;20.00;100.00",
+	} {
+		_, err := readText(t, text, majorUnits)
+		require.NoError(t, err, text)
+	}
+}
+
+func TestBatchThatHasStartedWithTwoAmountColumnsIsResumed(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "may.csv")
+	require.NoError(t, os.WriteFile(path, []byte(expandAddresses("Recipient;Amount;Ref;Maksettava\n@;10;rent;8\n@;20;gas;16")), 0o600))
+	readFile := func(options payout.FileOptions) *payout.File {
+		file, err := payout.ReadFile(path, options)
+		if err != nil {
+			file, err = payout.ReadRefusedFile(path, options, err)
+		}
+		require.NoError(t, err)
+		return file
+	}
+	otherColumn := minorUnits
+	otherColumn.AmountColumn = "Maksettava"
+	for _, hasCommitment := range []bool{true, false} {
+		ledger, earlier := newMockLedger(), buildFile("may.csv", "10 rent", "20 gas")
+		requireRun(t, vfs.NewMem(), readFile(minorUnits), ledger, payout.Options{AllowDuplicates: true}, 0, "two amount columns")
+		require.Empty(t, ledger.entries)
+		if hasCommitment {
+			commitAsVersion3(t, earlier, ledger)
+		}
+		ledger.executePayment(client.Payment{
+			Key: payout.DeriveFirstKey(earlier.Path, earlier.Rows[0].Payment), Recipient: recipient, Amount: 10, Reference: []byte("rent"),
+		}, client.StatusSettled)
+		requireRun(t, vfs.NewMem(), readFile(otherColumn), ledger, payout.Options{}, 0, otherRows)
+		requireRun(t, vfs.NewMem(), readFile(minorUnits), ledger, payout.Options{}, 1, "")
+		requireRun(t, vfs.NewMem(), readFile(minorUnits), ledger, payout.Options{IsBatchExplicit: true}, 0, "")
+		require.Equal(t, map[string]int{"rent": 1, "gas": 1}, ledger.paymentCounts)
 	}
 }
 
@@ -45,7 +110,7 @@ func TestUnitOutsideTheAmountColumnIsChecked(t *testing.T) {
 	for _, text := range []string{
 		"recipient;amount;Name\n@;1;Yuan\n@;2;Franc Sterling\n@;3;Bob", "recipient;amount;unit\n@;1;eur\n@;2;Euros\n@;3;hours",
 		"recipient;amount;Notes\n@;1;Approved by Yuan Li\n@;2;all\n@;3;paid", "recipient;amount;Team\n@;1;CAD\n@;2;Sales",
-		"recipient;amount;Price in USD\n@;1;7",
+		"recipient;amount;Price in USD\n@;7;7",
 	} {
 		_, err := readText(t, text, majorUnits)
 		require.NoError(t, err, text)

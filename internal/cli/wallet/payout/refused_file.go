@@ -18,6 +18,13 @@ func ReadRefusedFile(path string, options FileOptions, refusal error) (*File, er
 	if errors.Is(refusal, spreadsheet.ErrCalculationTimeout) {
 		return nil, refusal
 	}
+	if errors.Is(refusal, spreadsheet.ErrOtherAmountColumn) {
+		options.SkipsOtherAmounts = true
+		if file, err := ReadFile(path, options); err == nil {
+			file.Refusal, file.IsResumable = refusal, true
+			return file, nil
+		}
+	}
 	options.SkipsDisplayChecks = true
 	file, err := ReadFile(path, options)
 	if err != nil {
@@ -27,10 +34,19 @@ func ReadRefusedFile(path string, options FileOptions, refusal error) (*File, er
 	return file, nil
 }
 
+func (j *Journal) hasStarted() bool { return j.commitment != nil || j.hasSentRows() }
+
+// acceptResumableFile removes the Refusal of a file whose batch has started, and so has chosen the amount column.
+func (j *Journal) acceptResumableFile() {
+	if j.File.IsResumable && j.hasStarted() {
+		j.File.Refusal = nil
+	}
+}
+
 // checkRefusedFile fails if the file has a Refusal, unless the run withdraws the rows at openIndexes from a batch that has started.
 func (r *runner) checkRefusedFile(ctx context.Context, openIndexes []int, account *protocol.Account) error {
 	journal := r.journal
-	switch refusal, hasStarted := journal.File.Refusal, journal.commitment != nil || journal.hasSentRows(); {
+	switch refusal, hasStarted := journal.File.Refusal, journal.hasStarted(); {
 	case refusal == nil || (hasStarted && r.Withdraw):
 		return nil
 	case hasStarted:

@@ -24,7 +24,7 @@ type AmountColumn struct {
 	hasNumbers      map[rowShape]bool
 	isRagged        bool // Some row has more or fewer fields than the header.
 	otherCurrencies []*otherCurrency
-	derivedColumns  []*derivedColumn
+	otherAmounts    []*otherAmount
 	checksDisplay   bool
 	hasZeroGroup    bool // Some amount is followed by 000.
 }
@@ -48,7 +48,7 @@ func NewAmountColumn(table *Table, columnIndex int, format AmountFormat, currenc
 	format.hasNoMinorUnit = currency.Code != "" && currency.Decimals == 0
 	column := &AmountColumn{
 		table: table, format: format, columnIndex: columnIndex, currency: currencyChecker{network: currency},
-		hasNumbers: map[rowShape]bool{}, checksDisplay: table.checksDisplay, derivedColumns: listDerivedColumns(table, columnIndex),
+		hasNumbers: map[rowShape]bool{}, checksDisplay: table.checksDisplay, otherAmounts: listOtherAmounts(table, columnIndex),
 	}
 	heading := table.GetHeading(columnIndex)
 	if err := column.checkHeading(heading, table.checksDisplay); err != nil {
@@ -75,7 +75,7 @@ func (c *AmountColumn) checkMajorUnit(name string) error {
 // ReadAmount returns the amount of row in minor units, which can be 0. Call CheckRows after the last row.
 func (c *AmountColumn) ReadAmount(row Row) (amount uint64, err error) {
 	c.recordOtherCurrencies(row)
-	c.recordDerivedColumns(row)
+	c.recordOtherAmounts(row)
 	text, sheet := row.Cells[c.columnIndex], row.table.source.sheet
 	if sheet != nil {
 		fieldIndex := row.table.fieldIndexes[c.columnIndex]

@@ -66,7 +66,7 @@ func (c Column) hasValue(row record, fieldIndex int) bool {
 
 func (c Column) getAdvice() string {
 	if c.FlagName == "" {
-		return "rename the columns"
+		return "rename the columns, and delete those that are not needed"
 	}
 	return "pass the heading or the letter of the right column as " + c.FlagName
 }

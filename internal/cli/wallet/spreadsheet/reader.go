@@ -35,6 +35,8 @@ type Options struct {
 	// SkipsDisplayChecks accepts rows that may differ from what a spreadsheet displays, as format version 3 did. Such rows serve to
 	// identify a batch that has already started, and must not be paid.
 	SkipsDisplayChecks bool
+	// SkipsOtherAmounts turns ErrOtherAmountColumn off, for a caller that confirms the amounts otherwise. SkipsDisplayChecks implies it.
+	SkipsOtherAmounts bool
 }
 
 // record is one CSV record, or one row of a sheet.
@@ -109,6 +111,7 @@ func Open(input io.Reader, columns []Column, options Options) (*Table, error) {
 			return nil, err
 		}
 	}
+	table.checksOtherAmounts = table.checksDisplay && !options.SkipsOtherAmounts
 	table.IgnoredSheetNames = slices.DeleteFunc(sheetNames, func(name string) bool { return name == table.source.sheet.name })
 	return table, nil
 }

@@ -33,6 +33,7 @@ type Table struct {
 	longLine, regularLine int
 	shifts                shiftDetector
 	checksDisplay         bool
+	checksOtherAmounts    bool
 }
 
 // Row is one row of a Table. It is valid only during its visit.

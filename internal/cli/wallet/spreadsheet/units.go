@@ -239,5 +239,5 @@ func (c *AmountColumn) CheckRows() (err error) {
 		}
 		err = cmp.Or(err, other.err)
 	}
-	return cmp.Or(c.CheckSplitAmounts(), err, c.checkDerivedColumns())
+	return cmp.Or(c.CheckSplitAmounts(), err, c.checkOtherAmounts())
 }
