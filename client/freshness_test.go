@@ -23,6 +23,25 @@ func (n *mockNetwork) captureLag() *gatewayFault {
 	return &gatewayFault{laggingView: view}
 }
 
+func TestOneGatewayCannotReplayAFutureBlockWhenItsTimeComes(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{EpochDuration: 24 * time.Hour}, func(t *testing.T, n *mockNetwork) {
+		blockTime := time.Now().Add(time.Minute)
+		n.shards[0].Update(func(chain *ledgertest.Chain) { chain.AppendBlockAt(protocol.NewTimestamp(blockTime), protocol.Body{}) })
+		replay := n.captureLag()
+		requirePayment(t, n.openHost(), n.newPayment("", 0), client.StatusSettled)
+		time.Sleep(time.Until(blockTime))
+		n.shards[0].gateways[0].fault.Store(replay)
+		for range 40 { // Each client asks a random gateway first.
+			host := n.openHost()
+			for range 2 {
+				balance, err := host.GetBalance(t.Context())
+				require.NoError(t, err)
+				require.EqualValues(t, initialBalance-10, balance.Account.Balance)
+			}
+		}
+	})
+}
+
 func TestBalanceUnderAFutureBlockTimeIsCurrentOnlyIfTheShardAdvances(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{EpochDuration: 24 * time.Hour}, func(t *testing.T, n *mockNetwork) {
 		n.shards[0].Update(func(chain *ledgertest.Chain) {

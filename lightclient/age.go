@@ -97,7 +97,7 @@ func (c *Client) awaitAdvance(ctx context.Context, shard *shardState, token *pro
 		if time.Now().After(deadline) || !failover.Sleep(ctx, advancePollInterval) {
 			break
 		}
-		if newer, err := c.queryBalance(ctx, shard, token); err == nil {
+		if newer, err := c.queryBalance(ctx, shard, token, func(*Gateway) {}); err == nil {
 			balance = newer
 		} else if ctx.Err() == nil {
 			return nil, err

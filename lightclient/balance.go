@@ -94,7 +94,7 @@ func (c *Client) readCurrentBalance(ctx context.Context, shard *shardState, toke
 	for {
 		// An attempt's result can wait for the scheduler of a busy process, so the caller's goroutine checks the age last.
 		startedAt := c.config.Now()
-		balance, err := c.queryBalance(ctx, shard, token)
+		balance, err := c.queryTwoOperators(ctx, shard, token)
 		if err == nil && isAhead(&balance.Header, c.config.Now()) {
 			balance, err = c.awaitAdvance(ctx, shard, token, balance)
 		}
@@ -111,8 +111,11 @@ func (c *Client) readCurrentBalance(ctx context.Context, shard *shardState, toke
 	}
 }
 
-// queryBalance returns the first balance that was current at the end of its attempt, or the newest *StaleError.
-func (c *Client) queryBalance(ctx context.Context, shard *shardState, token *protocol.ReadToken) (*Balance, error) {
+// queryBalance returns the first balance that was current at the end of its attempt, or the newest *StaleError. It calls
+// onAttempt at the start of each attempt.
+func (c *Client) queryBalance(
+	ctx context.Context, shard *shardState, token *protocol.ReadToken, onAttempt func(source *Gateway),
+) (*Balance, error) {
 	var newest struct {
 		sync.Mutex
 		stale   *StaleError
@@ -133,6 +136,7 @@ func (c *Client) queryBalance(ctx context.Context, shard *shardState, token *pro
 	}
 	var polledSources sync.Map
 	balance, err := runQuery(queryCtx, shard, func(ctx context.Context, source *Gateway) (*Balance, error) {
+		onAttempt(source)
 		balance, err := shard.readBalance(ctx, source, token)
 		if stale, ok := errors.AsType[*StaleError](err); ok {
 			newest.Lock()
@@ -180,6 +184,13 @@ func (s *shardState) fetchBalance(ctx context.Context, source *Gateway, token *p
 	if height := view.Header.Header.Height; height < minHeight {
 		return nil, fmt.Errorf("%w: height %d, expected at least %d", ErrBehind, height, minHeight)
 	}
+	return s.verifyView(ctx, source, token, view, checkpoint)
+}
+
+// verifyView returns the balance that view proves, if it is current. view must extend checkpoint.
+func (s *shardState) verifyView(
+	ctx context.Context, source *Gateway, token *protocol.ReadToken, view *protocol.AccountView, checkpoint *Checkpoint,
+) (*Balance, error) {
 	// This order keeps a header that does not extend the checkpoint from raising the minimum height.
 	balance, err := checkAccountProofs(view, token.Address, checkpoint, s.config.Now(), s.config.MaxHeaderAge)
 	if stale, isStale := errors.AsType[*StaleError](err); isStale {

@@ -32,6 +32,7 @@ type shardState struct {
 	savedAt       time.Time
 	highestHeight uint64
 	heights       heightLog
+	comparedAt    time.Time // The start of the last read that has asked a second operator.
 	openUntil     time.Time // Witnesses recently confirmed that the overdue trusted epoch is open.
 	// provedPages holds the furthest page of each gateway, until the client trusts a later epoch.
 	provedPages map[*Gateway]*page

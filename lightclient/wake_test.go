@@ -150,7 +150,7 @@ func TestSlowWitnessesCauseNoFurtherRequests(t *testing.T) {
 		_, err := f.readBalance(t, source, queued, queued, queued, queued)
 		require.NoError(t, err)
 		require.EqualValues(t, 2, source.requestCount.Load(), "the account and the chain")
-		require.EqualValues(t, lightclient.DefaultWitnesses, queued.requestCount.Load())
+		require.EqualValues(t, lightclient.DefaultWitnesses+1, queued.requestCount.Load(), "the witnesses and the second read")
 	})
 }
 

@@ -1,0 +1,77 @@
+package lightclient
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nalora/nalora/internal/sdk/failover"
+	"github.com/nalora/nalora/protocol"
+)
+
+// unverifiedView is a response to Provider.FetchAccount, with the checkpoint that the request named.
+type unverifiedView struct {
+	*protocol.AccountView
+	source     *Gateway
+	checkpoint *Checkpoint
+}
+
+// queryTwoOperators is queryBalance with a concurrent read from a gateway of another operator, and returns the newer balance.
+// A block that a quorum signed with fast clocks looks current when real time reaches it, and only a higher header shows its age.
+// For half of Config.MaxHeaderAge after that, the client's minimum height replaces the second read.
+func (c *Client) queryTwoOperators(ctx context.Context, shard *shardState, token *protocol.ReadToken) (*Balance, error) {
+	shard.mutex.Lock()
+	startedAt, comparedAt := c.config.Now(), shard.comparedAt
+	shard.mutex.Unlock()
+	if c.config.Witnesses == 0 || startedAt.Sub(comparedAt).Abs() < c.config.MaxHeaderAge/2 {
+		return c.queryBalance(ctx, shard, token, func(*Gateway) {})
+	}
+	secondCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var once sync.Once
+	views := make(chan unverifiedView, 1)
+	balance, err := c.queryBalance(ctx, shard, token, func(source *Gateway) {
+		once.Do(func() { go func() { views <- shard.fetchFromOtherOperator(secondCtx, source.Operator, token) }() })
+	})
+	if err != nil {
+		return nil, err
+	}
+	if view := <-views; view.AccountView != nil && view.Header.Header.Height > balance.Header.Height {
+		defer time.AfterFunc(c.config.HedgeDelay, cancel).Stop()
+		// An invalid view must not fail the read, or one gateway could block every wallet.
+		if newer, err := shard.verifyView(secondCtx, view.source, token, view.AccountView, view.checkpoint); err == nil {
+			balance = newer
+		}
+	}
+	if err := shard.checkHalted(); err != nil {
+		return nil, err
+	}
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	shard.comparedAt = startedAt
+	return balance, nil
+}
+
+// fetchFromOtherOperator returns the first view from a gateway of the shard that operator does not run, or the zero value if none
+// responds within Config.HedgeDelay.
+func (s *shardState) fetchFromOtherOperator(ctx context.Context, operator string, token *protocol.ReadToken) unverifiedView {
+	ctx, cancel := context.WithTimeout(ctx, s.config.HedgeDelay)
+	defer cancel()
+	checkpoint := s.getCheckpoint()
+	others := slices.DeleteFunc(slices.Clone(s.client.gateways.Load().byShard[s.id]), func(gateway *Gateway) bool {
+		return gateway.Operator == operator
+	})
+	view, _ := failover.Plan[*Gateway, unverifiedView]{
+		Endpoints:  others,
+		HedgeDelay: s.config.QueryTimeout, // Only a failure adds a request, because slow gateways are probably overloaded.
+		SendRequest: func(ctx context.Context, source *Gateway) (unverifiedView, error) {
+			view, err := source.Provider.FetchAccount(ctx, token, checkpoint.Height, 0)
+			return unverifiedView{view, source, checkpoint}, err
+		},
+	}.RequestFirst(ctx)
+	return view
+}
