@@ -12,7 +12,6 @@ This is a model's review of the tests, checkers and CI scripts that changed from
 | `TestDeadLeadersCostNoMessagesOnceTheyAreSkipped` | It subtracts the heartbeats of the following leaders, of which there are now two more. With one dead leader a block costs 200 messages, and the limit was 192. Without heartbeats the limit fell to 144, and 140 are sent. | Ran with the total printed. |
 | `TestProvenStallCosts…`, `TestStallPastTheEndOfAnEpoch…` | A phone in a stall dials once more, for its watch, and the mock does not count watches as requests. The counts are exact, and `TestFullGatewaysGetAtMostTwoWatchesFromAPhone` bounds the watches. | Read |
 | `TestLinkedMirrorAddsNoWrite` | Removed with the hard links, so the mirror now costs a write. Its replacements require more durability. | Read |
-| The seeded bug "abandoned epoch witnessed" (new) | 09833d4 removed it, because no seed needs its rule any more. The rule stays in `crosscheck/query.go`, for an order that names a closing block. | Ran without the rule: `crosscheck` passes, and so do the simulator's short tests that match `Abandon`, `Epoch` or `Return`. |
 | `make check-promises` (new) | `--safety-only` passes a run in which a transfer never gets a result, or a timeout prevents every ledger check (`INCOMPLETE`). It also skips `nalora audit` and the health conditions. | Ran 10 times on 3 cores: all were complete, and one had an uncounted wait of 3.16 s at 85% CPU. |
 | `check_staking` of that checker (new) | An executed command may fail with `unavailable:`, and nothing checks that the gateways were down. A false success still fails, and `PAYMENT-KEY` catches a second execution. | Read |
 
@@ -21,6 +20,7 @@ This is a model's review of the tests, checkers and CI scripts that changed from
 | Check | Finding | Now | Evidence |
 | --- | --- | --- | --- |
 | `TestPagedStateEqualsAResidentOne`, `TestImportedSnapshotOpensWithoutItsAccounts` | They subtracted the pager's own counter of extension weight, so a leak in that counter cancelled out. | They subtract the weight of the extensions that are resident. | Ran with an eviction that keeps the weight: both passed before, and the first fails now. |
+| The seeded bug "abandoned epoch witnessed" | 09833d4 removed it, because no seed needs its rule any more, and no other test failed without the rule. | It is back, with five related ones. Each must fail a named test. | Their author ran `TestScenarioMutationsAreCaught`: all six fail. |
 | The ledger's workload tests | Every workload block was of version 2, so the tests of paging, eviction and core counts ran no block of version 4. | Only the recorded hashes use version 2. Version 4 must agree on 1 and 4 cores too. | Ran |
 | The simulator's "the wallet goes back" | Any error satisfied it, which now included a `StaleError` with the older balance. | That error is a violation. | Ran seeds 1 to 42 |
 | `make check-promises` | After it had found [a node's exit](bugs/exit-on-damage-during-open.md), 1a80193 fixed that bug but also stopped counting exits. A slow machine does not cause one. | `CRASH` fails the run again. | No node exited in those 10 runs, or in 3 with this rule. A record with an added exit fails. |

@@ -18,7 +18,6 @@ A Byzantine member could have done the same, or could have turned such a certifi
 
 **Cost.** The registry has version 4 after a ceremony. Views then stay above 2^53, so a status gives them as strings, and each takes 9 bytes in a vote. An order must be newer than the previous one in later epochs too.
 
-**Left open.** If the order names a closing block, the next epoch begins before any block has recorded it. That needs snapshots from between that block's notarization and its finalization. Taking the view from the signed order instead
-would stall a shard in which half of the stake has signed an order that is never certified, and no block can close an epoch early. `TestKnownIssueOrderNamesAClosingBlock` shows it.
+An order that names a closing block needed [a second fix](order-names-a-closing-block.md).
 
 **Test.** `TestVoteLogOfAnAbandonedEpochDoesNotStopTheShard`, which fails without the fix. The finder's script passes.

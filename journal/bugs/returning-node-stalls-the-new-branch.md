@@ -9,8 +9,8 @@
 | 27 | A signer that crashed before the first block fetched the abandoned ones, because only its process remembered the signature. | The vote log decides. |
 | 27, 1067, 2683, 2779 | After [the check for copies](rec-12-undeclared-rollback.md), copied logs kept waiting for a witness that the order named as lost. | The signature of an order ends that wait. |
 
-**Tests.** `TestReversionSeeds`. The mutation "abandoned epoch witnessed" is gone: since [later epochs begin above the abandoned views](returned-signer-stalls-the-new-branch.md), none of 400 seeds needs that rule.
-The rule stays for an order that names a closing block.
+**Tests.** `TestReversionSeeds`. Since [later epochs begin above the abandoned views](returned-signer-stalls-the-new-branch.md), none of 400 seeds needs the first rule.
+So the mutation "abandoned epoch witnessed" must fail `TestWitnessOfAnAbandonedEpochIsIgnored`.
 
 ## A gateway fetched the abandoned blocks
 
@@ -24,6 +24,6 @@ The rule stays for an order that names a closing block.
 
 **Cost.** One round trip and one repeated download when a shard resumes without its order.
 
-**Left open.** The rule covers the order's epoch. A gateway that installs a snapshot of a later abandoned epoch in that interval still halts.
+Later epochs needed [a second fix](snapshot-of-an-abandoned-epoch.md).
 
 **Tests.** `TestGatewayFetchesNoAbandonedBlockBeforeTheFirstNewOne` and `TestGatewayFollowsAShardThatResumesWithoutItsOrder`.

@@ -10,4 +10,4 @@
 
 **Tests.** `TestViewAboveAnOrderHaltsOnlyANodeOfAnotherBranch`, which fails without the fix, and the finder's script. The script of [the returned node](returned-node-in-another-epoch.md) still passes.
 
-**Not examined.** Two orders of which the second names the closing block.
+`TestSecondOrderNamesTheClosingBlockAfterAnUnusedOne` covers two orders of which the second names the closing block.

@@ -193,9 +193,37 @@ func (e *Engine) isRestartView(view uint64) bool {
 	return order != nil && order.Epoch == e.epoch.number && order.View == view
 }
 
-// IsAbandoned reports whether a restart order skips the view of vote, so that its block must not be committed.
+// IsAbandoned reports whether a restart order has voided a certificate for vote, so that it must not commit its block.
 func (e *Engine) IsAbandoned(vote *protocol.Vote) bool {
-	return e.belongsToEpoch(vote) && e.isAbandonedView(vote.View)
+	if vote.Epoch > e.epoch.number {
+		tip := e.config.Application.GetTip()
+		return vote.View < tip.getFirstView()
+	}
+	return e.belongsToEpoch(vote) && e.isAbandonedVote(vote)
+}
+
+func (e *Engine) isAbandonedVote(vote *protocol.Vote) bool {
+	return e.isAbandonedView(vote.View) || e.isSupersededClosing(vote)
+}
+
+// isSupersededClosing reports whether vote finalizes a closing block below the view of a signed or certified order that names it.
+// The view of the closing certificate decides where the next epoch begins, so the signers of a later one must not use this one.
+func (e *Engine) isSupersededClosing(vote *protocol.Vote) bool {
+	if vote.Kind != protocol.VoteFinalize || e.config.IsClosingBlock == nil || !e.config.IsClosingBlock(vote.HeaderHash) {
+		return false
+	}
+	if order := e.config.Restart; order != nil && order.BlockHash == vote.HeaderHash && vote.View < order.View &&
+		e.isSkippedByOwnVote(order.View-1) {
+		return true
+	}
+	for view, state := range e.epoch.views {
+		notarization := state.certificates[protocol.VoteNotarize]
+		if notarization != nil && view > vote.View && notarization.Vote.HeaderHash == vote.HeaderHash &&
+			e.epoch.abandonsView(&notarization.Vote, view-1) {
+			return true
+		}
+	}
+	return false
 }
 
 // isSkippedByOwnVote reports whether this validator's newest vote is for Config.Restart, and that order skips view.

@@ -13,7 +13,7 @@ import (
 // another epoch.
 func (e *Engine) AddWitnessedFinalization(now time.Time, finalization *protocol.Certificate, source peer.ID) {
 	e.followTip(now)
-	if vote := &finalization.Vote; e.belongsToEpoch(vote) && vote.View > e.epoch.finalizedView && !e.isAbandonedView(vote.View) {
+	if vote := &finalization.Vote; e.belongsToEpoch(vote) && vote.View > e.epoch.finalizedView && !e.isAbandonedVote(vote) {
 		e.epoch.isBehindWitness = true
 		e.addCertificate(now, finalization, source)
 	}

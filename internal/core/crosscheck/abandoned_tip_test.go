@@ -63,3 +63,22 @@ func TestRevokedOrderDoesNotDelayAStalledShardAfterARestart(t *testing.T) {
 		require.Equal(t, isRevoked, len(f.checker.ListRestartedShards(order.IssuedAt)) == 0)
 	}
 }
+
+// This validator's signature in the header would otherwise prove that it has forgotten an epoch.
+func TestWitnessOfAnAbandonedEpochIsIgnored(t *testing.T) {
+	for _, isOrderSigned := range []bool{false, true} {
+		f := newFixture(t, 1)
+		order := f.buildOrderAt(3)
+		f.Reference.CloseEpoch()
+		chaintest.AppendTransfers(f.Reference, 0, 1)
+		abandoned := f.Reference.CertifyHeight(f.Reference.State.Head().Header.Height)
+		order.IssuedAt = abandoned.Header.Time + 1
+		f.checker.orders = append(f.checker.orders, newOrderRecord(order))
+		isObserved := false
+		f.checker.config.ObserveLaterCertificate = func(*protocol.Certificate) { isObserved = true }
+		f.checker.config.IsAbandonedVote = func(*protocol.Vote) bool { return isOrderSigned }
+		f.checker.QueryWitnesses()
+		require.NoError(t, f.receiveMessage(gatewayID, &message{header: abandoned}))
+		require.Equal(t, !isOrderSigned, isObserved)
+	}
+}

@@ -24,12 +24,20 @@ func (r *orderRecord) skipsView(epoch, view uint64) bool {
 	return epoch == r.Epoch && r.BlockView < view && view < r.view
 }
 
-// MayBeAbandoned reports whether this node is no member, and must not yet commit the block of vote. It then asks its sources.
+// abandonsVote reports whether the order, if it takes effect, reverts the block of vote. Later epochs then begin with its view.
+func (r *orderRecord) abandonsVote(vote *protocol.Vote) bool {
+	return (r.skipsView(vote.Epoch, vote.View) && vote.HeaderHash != r.BlockHash) || (vote.Epoch > r.Epoch && vote.View < r.view)
+}
+
+// MayBeAbandoned reports whether this node must not yet commit the block of vote. A node outside the committee then asks its sources.
+// A member's engine decides for the order's own epoch.
 func (c *Checker) MayBeAbandoned(vote *protocol.Vote) bool {
 	record := c.findNewestOwnOrder(func(*orderRecord) bool { return true })
-	if record == nil || record.isBypassShown || !record.skipsView(vote.Epoch, vote.View) || vote.HeaderHash == record.BlockHash ||
-		c.isOwnMember(c.config.Self) {
+	if record == nil || record.isBypassShown || !record.abandonsVote(vote) {
 		return false
+	}
+	if c.isOwnMember(c.config.Self) {
+		return vote.Epoch > record.Epoch && c.refusesSkippedViews(record)
 	}
 	record.isBypassNeeded = true
 	return true

@@ -17,12 +17,14 @@ type lostNodeChecks struct {
 
 // hasPassedOrder reports whether record is of this shard, and this node can no longer adopt the blocks that it reverts.
 func (c *Checker) hasPassedOrder(record *orderRecord) bool {
-	committed := c.config.Chain.GetCommitted()
-	if record.Shard != c.shard || record.isRevoked() {
-		return false
-	}
+	return record.Shard == c.shard && !record.isRevoked() &&
+		(c.config.Chain.GetCommitted().Header.Time >= record.IssuedAt || c.refusesSkippedViews(record))
+}
+
+// refusesSkippedViews reports whether this validator is in the epoch of record, and has signed it or holds its notarization.
+func (c *Checker) refusesSkippedViews(record *orderRecord) bool {
 	skipped := &protocol.Vote{Network: c.network, Shard: c.shard, Epoch: record.Epoch, View: record.view - 1}
-	return committed.Header.Time >= record.IssuedAt || (c.config.IsAbandonedVote != nil && c.config.IsAbandonedVote(skipped))
+	return c.config.IsAbandonedVote != nil && c.config.IsAbandonedVote(skipped)
 }
 
 // isOfAbandonedEpoch reports whether shown, which may be nil, is of this shard and follows an epoch change that an order has reverted.
@@ -37,8 +39,8 @@ func (c *Checker) awaitsRejoin(record *orderRecord, id peer.ID) bool {
 		c.getDocument().Epoch <= record.Epoch+protocol.UnbondingEpochs && c.hasPassedOrder(record)
 }
 
-// MayHoldAbandonedEpoch reports whether the consensus messages of id must be dropped, and then asks for its tip. Views start anew
-// in each epoch, so the certificates of an abandoned epoch verify, and would count as evidence against honest signers.
+// MayHoldAbandonedEpoch reports whether the consensus messages of id must be dropped, and then asks for its tip. Until it has the
+// first new block, this validator would take such a message for proof that it has fallen behind.
 func (c *Checker) MayHoldAbandonedEpoch(now time.Time, id peer.ID) bool {
 	for _, record := range c.orders {
 		if c.awaitsRejoin(record, id) {

@@ -70,23 +70,3 @@ func TestKnownIssueCeremonyMissesUnknownNode(t *testing.T) {
 	s.RunFor(4 * time.Second)
 	assert.Nil(knownissue.ExpectFailure(t), s.violation)
 }
-
-// The next epoch begins before any block has recorded the order, so it reuses the abandoned views.
-func TestKnownIssueOrderNamesAClosingBlock(t *testing.T) {
-	s := startQuietWorld(t, 16, 48*time.Second)
-	lost := s.validators[3]
-	restored := append([]*host{s.gateways[0]}, s.validators[:3]...)
-	s.waitForClosingNotarization()
-	s.injectIsolation(21 * time.Second)
-	backUpHosts(restored...)
-	s.scheduleRestarts(6*time.Second, 9*time.Second, 12*time.Second, 15*time.Second)
-	s.RunFor(20 * time.Second)
-	reconnectNode := s.disconnectHosts(lost)
-	restoreDisks(restored...)
-	s.RunFor(4 * time.Second)
-	s.startCeremony()
-	s.RunFor(3 * time.Second)
-	s.returnSignerOfAbandonedEpoch(t, lost, reconnectNode)
-	s.RunFor(5 * time.Second)
-	assert.Empty(knownissue.ExpectFailure(t), s.validators[0].listConditionCodes())
-}

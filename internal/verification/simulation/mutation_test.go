@@ -5,6 +5,7 @@ import (
 	"flag"
 	"go/parser"
 	"go/token"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -164,6 +165,33 @@ var reversionMutations = []mutation{
 	},
 }
 
+// scenarioMutations each remove a rule that only a rare order of events needs. The test in each key, with its package, must fail.
+var scenarioMutations = map[[2]string]mutation{
+	{"../../core/crosscheck", "TestWitnessOfAnAbandonedEpochIsIgnored"}: {
+		name: "abandoned epoch witnessed", path: "internal/core/crosscheck/query.go",
+		original: "c.isOfAbandonedEpoch(response.header)", replacement: "false",
+	},
+	{".", "TestVoteLogOfAnAbandonedEpochDoesNotStopTheShard"}: {
+		name: "later epoch reuses abandoned views", path: "internal/core/consensus/epoch.go",
+		original: "max(1, t.RestartView)", replacement: "1",
+	},
+	{".", "TestVoteLogOfTheEpochAfterAnOrdersClosingBlockDoesNotStopTheShard"}: {
+		name: "order of a closing block ignored", path: "internal/core/replica/application.go",
+		original: "a.checker.FindClosingOrderView(certified)", replacement: "0",
+	},
+	{".", "TestEarlierFinalizationOfAnOrdersClosingBlockIsRefused"}: {
+		name: "superseded closing certificate accepted", path: "internal/core/consensus/restart.go",
+		original: "|| e.isSupersededClosing(vote)", replacement: "",
+	},
+	{".", "TestMemberThatLearnsTheOrderAfterItsClosingBlockJoinsTheEpoch"}: {
+		name: "late order ignored", path: "internal/core/consensus/epoch.go", original: "e.restartEpoch(now, tip)", replacement: "",
+	},
+	{".", "TestNodeInstallsNoSnapshotOfAnAbandonedEpochBeforeTheFirstNewBlock"}: {
+		name: "snapshot of an abandoned epoch installed", path: "internal/core/crosscheck/bypass.go",
+		original: "vote.Epoch > r.Epoch && vote.View < r.view", replacement: "false",
+	},
+}
+
 // clientMutations are bugs of code that the simulator does not run. The proxies' fault test in package cli must catch them.
 var clientMutations = []mutation{
 	{
@@ -210,7 +238,7 @@ func (m mutation) runTests(t *testing.T, arguments ...string) string {
 
 // TestMutationsMatchTheSource keeps an edit from disabling a mutation between two runs of `make mutations`.
 func TestMutationsMatchTheSource(t *testing.T) {
-	for _, m := range slices.Concat(mutations, reversionMutations, clientMutations) {
+	for _, m := range slices.Concat(mutations, reversionMutations, clientMutations, slices.Collect(maps.Values(scenarioMutations))) {
 		path, source := m.mutateSource(t)
 		_, err := parser.ParseFile(token.NewFileSet(), path, source, 0)
 		require.NoError(t, err, m.name)
@@ -235,6 +263,18 @@ func TestMutationsAreCaught(t *testing.T) {
 			seed, err := strconv.ParseUint(violation[1], 10, 64)
 			require.NoError(t, err)
 			require.Nil(t, RunSeed(seed, "", nil).Violation, "the seed also fails without the mutation")
+		})
+	}
+}
+
+func TestScenarioMutationsAreCaught(t *testing.T) {
+	if *mutationSeeds == "" {
+		t.Skip("it compiles a test once per mutation; set -mutation-seeds")
+	}
+	for test, m := range scenarioMutations {
+		t.Run(m.name, func(t *testing.T) {
+			packagePath, testName := test[0], test[1]
+			require.Contains(t, m.runTests(t, "-run", "^"+testName+"$", packagePath), "--- FAIL: "+testName)
 		})
 	}
 }

@@ -61,6 +61,8 @@ type plan struct {
 	checkpointBlocks, maxCatchUpBytes uint64
 	snapshotResponseBytes             uint64 // 1 makes each part of a snapshot a response of its own.
 	shards                            []shardPlan
+	// hasClosingSnapshots means that profileReversion takes its snapshots between a closing block's notarization and finalization.
+	hasClosingSnapshots bool
 }
 
 type shardPlan struct {

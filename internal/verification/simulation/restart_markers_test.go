@@ -28,14 +28,6 @@ func (s *shard) offerSlice(slice *protocol.Slice) {
 	}
 }
 
-func (s *shard) waitForClosingNotarization() {
-	first := s.validators[0]
-	s.RunUntil(s.plan.epochDuration, func() bool {
-		block := first.process.replica.Chain().GetPendingBlock(first.process.replica.GetStatus(first.getTime()).RestartBlock)
-		return block != nil && block.Header.IsClosing()
-	})
-}
-
 // The abandoned blocks of epoch 1 have times after the order's, and the same committee as the new ones.
 func TestFutureSliceOfAnAbandonedEpochIsNotCredited(t *testing.T) {
 	const epochDuration = 30 * time.Second

@@ -72,6 +72,7 @@ func (p *plan) selectReversion() {
 		profile: profileReversion, stakes: []uint64{25, 25, 25, 25}, behaviors: make([]byzantine.Name, 4),
 		gatewayBehaviors: make([]byzantine.Name, 1), mayLoseDisk: make([]bool, 4),
 	}}, drawElement(random, 2, 2, 3))
+	p.hasClosingSnapshots = random.IntN(2) == 0 && p.epochDuration > time.Second && p.epochDuration < time.Minute
 }
 
 func (w *world) runReversion() {
@@ -140,6 +141,14 @@ func (h *host) waitForReplica() *replica.Replica {
 	return h.process.replica
 }
 
+func (s *shard) waitForClosingNotarization() {
+	first := s.validators[0]
+	s.RunUntil(s.plan.epochDuration, func() bool {
+		block := first.process.replica.Chain().GetPendingBlock(first.process.replica.GetStatus(first.getTime()).RestartBlock)
+		return block != nil && block.Header.IsClosing()
+	})
+}
+
 func backUpHosts(hosts ...*host) {
 	for _, h := range hosts {
 		requireSuccess(h.waitForReplica().Chain().Sync())
@@ -161,7 +170,10 @@ func (r *reversion) rollBackShards() {
 	isInside := func(h *host) bool { return h == r.absent || slices.Contains(restored, h) }
 	restored = slices.DeleteFunc(restored, func(h *host) bool { return h == r.absent })
 	endPartition := r.dropMessages(func(from, to *host) bool { return r.exposure != exposureAll && isInside(from) != isInside(to) })
-	r.RunFor(500 * time.Millisecond)
+	if r.RunFor(500 * time.Millisecond); r.plan.hasClosingSnapshots {
+		r.countEvent("snapshots of a notarized closing block")
+		source.waitForClosingNotarization()
+	}
 	backUpHosts(restored...)
 	r.RunFor(drawDuration(r.random, 2*time.Second, 4*time.Second))
 	r.isLoadPaused = true
@@ -285,15 +297,9 @@ func (r *reversion) interruptCeremony(s *shard, order *ceremony.Order, participa
 	}
 }
 
-// mayLoseData reports whether the absent node can return with nothing but its vote log. That stops the shard if the order names a
-// closing block, which is the known issue OrderNamesAClosingBlock.
+// mayLoseData reports whether the absent node can return with nothing but its vote log.
 func (r *reversion) mayLoseData() bool {
-	order := r.branches.certifiedOrders[r.absent.shard.id]
-	if order == nil || r.absent.isGateway() {
-		return false
-	}
-	block := r.branches.blocks[order.BlockHash]
-	return block != nil && (order.BlockView == 0 || !block.Version.Header.IsClosing())
+	return r.branches.certifiedOrders[r.absent.shard.id] != nil && !r.absent.isGateway()
 }
 
 func (r *reversion) holdCeremony(s *shard, order *ceremony.Order, participants []*host) {
