@@ -3,6 +3,7 @@
 package client_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,6 +40,23 @@ func TestKnownIssueFrozenGatewayDelaysIdleFeed(t *testing.T) {
 		paidAt := time.Now()
 		<-entries
 		assert.Less(knownissue.ExpectFailure(t), time.Since(paidAt), 4*time.Second)
+	})
+}
+
+func TestKnownIssueFeeReturnsDuringOutage(t *testing.T) {
+	runOnNetwork(t, feeOptions, func(t *testing.T, n *mockNetwork) {
+		const feeAtCall = 1
+		var isDown atomic.Bool
+		host := openAccount(n.newOutageClient(&isDown), n.GetAccount(0, 1))
+		requirePayment(t, host, n.newPayment("", 0), client.StatusSettled)
+		n.scheduleFee(feeAtCall)
+		time.Sleep(feeEpochDuration + time.Second)
+		isDown.Store(true)
+		n.scheduleFee(feeOptions.Fee)
+		time.AfterFunc(feeEpochDuration+5*time.Second, func() { isDown.Store(false) })
+		if result, _ := host.Pay(t.Context(), n.newPayment("invoice", 0)); result.Receipt != nil {
+			assert.LessOrEqual(knownissue.ExpectFailure(t), result.Receipt.Fee, uint64(feeAtCall))
+		}
 	})
 }
 

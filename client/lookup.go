@@ -6,12 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
+
+// After absenceProofDelay, a lookup by key or nonce also reads the account. An unused one has no receipt, so the lookup would
+// otherwise wait for every gateway, also for a frozen one.
+const absenceProofDelay = 1500 * time.Millisecond
 
 // LookUpID returns the verified state of the transaction id, given the shard of its sender or of its
 // recipient. On the recipient's shard the Result has only a Credit. The error wraps ErrNotFound if no
@@ -72,12 +77,19 @@ func (a *Account) LookUpNonce(ctx context.Context, nonce uint64) (Result, error)
 func (a *Account) lookUpConsumer(ctx context.Context, identity protocol.TransactionContent) (Result, error) {
 	identity.Sender = a.config.Address
 	var receipt *protocol.Receipt
+	queryCtx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer time.AfterFunc(absenceProofDelay, func() {
+		if a.isProvedUnused(queryCtx, identity) {
+			cancel(ErrNotFound)
+		}
+	}).Stop()
 	err := a.readWithToken(func() error {
 		token, err := a.IssueToken(ctx, protocol.ScopeHistory)
 		if err != nil {
 			return err
 		}
-		receipt, err = a.client.queryReceipt(ctx, identity.Sender.Shard,
+		receipt, err = a.client.queryReceipt(queryCtx, identity.Sender.Shard,
 			func(ctx context.Context, service api.GatewayServiceClient) ([]byte, error) {
 				encodedToken := codec.Encode(token)
 				if key := identity.PaymentKey; !key.IsZero() {
@@ -89,6 +101,9 @@ func (a *Account) lookUpConsumer(ctx context.Context, identity protocol.Transact
 			}, func(receipt *protocol.Receipt) bool { return receipt.Consumes(&identity) })
 		return err
 	})
+	if err != nil && errors.Is(context.Cause(queryCtx), ErrNotFound) {
+		err = ErrNotFound
+	}
 	switch {
 	case err != nil:
 		return Result{Nonce: identity.Nonce, Status: StatusUnknown, Err: err}, err
@@ -96,6 +111,22 @@ func (a *Account) lookUpConsumer(ctx context.Context, identity protocol.Transact
 		return Result{Nonce: identity.Nonce, Status: StatusNotExecuted, Receipt: receipt}, nil
 	}
 	return a.client.resolveReceipt(ctx, receipt), nil
+}
+
+// isProvedUnused reports whether a block that follows the call shows the PaymentKey of identity, or else its Nonce, as unused.
+func (a *Account) isProvedUnused(ctx context.Context, identity protocol.TransactionContent) bool {
+	balance, err := a.AwaitBalance(ctx)
+	if err != nil {
+		return false
+	}
+	if identity.PaymentKey.IsZero() {
+		return identity.Nonce <= protocol.KeyedNonceBase && balance.Account.Nonces.IsUnused(identity.Nonce)
+	}
+	if a.SyncKeys(ctx) != nil {
+		return false
+	}
+	point, isUsed, err := a.findIndexedKey(ctx, identity.PaymentKey)
+	return err == nil && !isUsed && point >= balance.Account.PaymentKeys.Count
 }
 
 // resolveReceipt looks up the credit of a cross-shard debit. Without one the result is StatusDebited.

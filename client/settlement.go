@@ -61,8 +61,10 @@ func (s *settlement) validateContent() (err error) {
 			return err
 		}
 	}
-	validUntil := s.payment.ValidUntil
-	if !validUntil.IsZero() && (validUntil.Unix() < 0 || validUntil.Sub(s.account.client.estimateGatewayTime()) > protocol.MaxValidity) {
+	validUntil, client := s.payment.ValidUntil, s.account.client
+	// Block time stays ahead after a quorum's clocks were.
+	if !validUntil.IsZero() && (validUntil.Unix() < 0 || (validUntil.Sub(client.estimateGatewayTime()) > protocol.MaxValidity &&
+		validUntil.Sub(client.estimateBlockTime(content.Sender.Shard).Time()) > protocol.MaxValidity)) {
 		return fmt.Errorf("valid_until is %s, expected a time after 1970 and at most %s from now",
 			validUntil.Format(time.RFC3339), protocol.MaxValidity)
 	}

@@ -111,6 +111,8 @@ func TestProxy(t *testing.T) {
 		{"/v1/transactions", "", `{"transaction":"AAAA"}`, "invalid_request"},
 		{"/v1/feed?after=4", "", "", "invalid_request"},
 		{"/v1/statement?before=yesterday", "", "", "invalid_request"},
+		{"/v1/statement?from=&before=", "", "", "invalid_request"},
+		{"/v1/feed?after=", "", "", "invalid_request"},
 		{"/v1/statement?form=2020-01-01", "", "", "invalid_request"},
 		{"/v1/payments", "second", strings.Replace(payment, "invoice", "\xe9", 1), "invalid_request"},
 		{"/v1/payments", "", "", "unknown_endpoint"},

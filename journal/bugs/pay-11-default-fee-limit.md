@@ -21,3 +21,6 @@ The reproducer was adapted to block only submissions, because a proxy now signs 
 (`TestUnchangedFeeIsTheDefaultLimitAfterAnOutage`). Gateways prove only the current fee, so it also accepts one that fell before the call and returned to exactly that value during it.
 
 **The adapted reproducer** pauses the validators for the signing, then kills them with the gateways, and restarts the gateways an epoch later. Its check is unchanged.
+
+**Open:** that fee which falls and returns (`TestKnownIssueFeeReturnsDuringOutage`). The tariff's leaf has only the fee and the currency, so the client gets the same proofs as for a fee that never changed. Refusing both would
+fail every payment that outlasts such an outage. A fix needs a proof of an earlier epoch's fee, which gateways do not store. The payment costs at most a fee that the client has seen, and `MaxFee` avoids it.

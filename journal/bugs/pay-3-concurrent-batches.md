@@ -54,7 +54,7 @@
 - **Fix:** the run extends its search until block time is 10 minutes and 10 s past its own record, unless the ignored batch finishes earlier. The newest entry of the batch is no bound, because a resumed run can sign without leaving one.
 - **Cost:** that wait, in each run that passes an ignored batch.
 - **After an independent test:** a batch that was resumed between the ignoring run's start and its record did not wait, and both paid. The wait follows the record, so a later resumption waits, and an earlier one has
-  10 minutes in which to finish and be found. One that is still sending after them is not excluded; that would take a record, and a fee, for every resumption.
+  10 minutes in which to finish and be found. One that is still sending after them stops at its deadline, as described below.
 - **Tests:** `TestIgnoredBatchIsPassedOnlyAfterItsSigningsExpire`, `TestIgnoredBatchDoesNotResumeDuringTheWaitForItsSignings`.
 
 ## A batch of an earlier version, resumed beside a running one
@@ -66,3 +66,24 @@
 - **After an independent test of these fixes:** one withdrawn row let a file pass a batch of version 3. Now each shared row must be withdrawn, and a resumed batch without an ID waits for every later one with an ID
   (`TestPartlyWithdrawnBatchOfVersion3IsNotPassed`). The end of a large batch was sought only before a gap of 1 s, and now at the end of each block.
 - **A stall of 10 s ended the wait,** and the error advised `--allow-duplicates`. The wait now outlasts a stall or an outage up to `--timeout` (`TestWaitForAnotherBatchOutlastsAStall`).
+
+## A run that outlasts the wait of `--ignore-batch`
+
+- **Found by** reading.
+- **Symptom:** a batch that was running or paused when another ignored it kept signing rows after that batch's wait, and both paid a shared row.
+- **Cause:** a run looked for other batches only before its first row, and the SDK signed each row for 10 minutes from whenever it was sent, and again after its expiry.
+- **Fix:** each row expires 10 minutes after a block time up to which the run has seen no overtaking record. The ignoring batch waits that long after its own record, so the ledger refuses every later row. Every 5 minutes
+  the run reads the new entries, and extends the deadline or stops. This also stops one of two batches that ignore each other. Rows that expire in a stall are signed again after such a check, in up to two more passes.
+- **Not chosen:** a record for every resumption, which costs a fee and does not stop a paused process.
+- **Cost:** a run of over 5 minutes reads its own entries. One of over 12 hours, or with three stalls that each outlast its rows, must be repeated.
+- **Tests:** `TestBatchResumedBeforeItIsIgnoredPaysNoRowAfterTheWait`, `TestBatchesThatIgnoreEachOtherPaySharedRowOnce`, `TestRunSignsExpiredRowsAgain`.
+
+## Resumptions without a closing key
+
+- **Found by** reading, and the second also by an independent test of payouts at 3628e0fc.
+- **Symptom:** a resumed batch of version 3 wrote no record, so a batch that it ignored could be resumed beside it. The record of a `--retry-rejected` named a closing key that was used already, so it counted as finished at once,
+  and as unfinished once that receipt had left the window, which blocked every payout for days.
+- **Fix:** such a record ends with `*`. It is open for 30 minutes, and the run's rows expire by then. A new batch whose window has the first record decides by that one, so a retry on the next day blocks nothing.
+  The summary now includes the fee of the run's record.
+- **Cost:** one fee for each such run, and 30 minutes for batches that cannot see the first record.
+- **Tests:** `TestIgnoredBatchDoesNotResumeBesideBatchOfVersion3`, `TestRetryOfOldBatchBlocksOthersOnlyWhileItCanPay`.

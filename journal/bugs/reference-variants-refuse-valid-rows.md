@@ -10,3 +10,5 @@
   follow-up or a refused file.
 - **Open:** `INV-101-1` is still refused after a single payment of `INV-100-1` with the same recipient and amount (`TestKnownIssueSimilarReferenceIsRefused`). Version 2 misread workbooks and wrote no record, so its rows
   look like single payments, and dropping the comparison would pay them again.
+- **A misread reference that a follow-up paid** was not compared, because its debit lies inside a batch of version 4, so the displayed text was paid again. The record of a follow-up now has `/` before its ID, and its debits
+  are compared (`TestMisreadAndDisplayedReferencesAreDuplicates`).

@@ -1,6 +1,7 @@
 package payout
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -57,7 +58,7 @@ const (
 // runRecord is one event in the catalog. A program cannot read the events of a later version, so it refuses a directory that has any.
 type runRecord struct {
 	journalName string
-	time        protocol.Timestamp
+	time        protocol.Timestamp // In an eventCommit, version 4 stores the block time of the commitment.
 	event       runEvent
 	commitment  commitment // Of an eventCommit.
 }
@@ -100,9 +101,9 @@ func openCatalog(fileSystem vfs.FS, directory string) (_ *catalog, err error) {
 	return c, nil
 }
 
-// appendRun durably appends run, with the current time.
+// appendRun durably appends run, with the current time unless it has one.
 func (c *catalog) appendRun(run runRecord) error {
-	run.time = protocol.NewTimestamp(time.Now())
+	run.time = cmp.Or(run.time, protocol.NewTimestamp(time.Now()))
 	c.runs = append(c.runs, run)
 	_, err := c.log.Append(&run)
 	return errors.Join(err, c.log.Sync())

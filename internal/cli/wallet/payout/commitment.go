@@ -27,6 +27,10 @@ const (
 	batchIDBytes = 16
 	// overtakingSuffix ends the reference of a batch that may run before an earlier one has finished.
 	overtakingSuffix = " +"
+	// temporarySuffix replaces it in a record that no closing key ends, and that lasts for temporaryRecordLifetime instead.
+	temporarySuffix = " *"
+	// followUpSeparator replaces the space before the ID of a follow-up, whose references an earlier version may have misread.
+	followUpSeparator = "/"
 )
 
 // ErrBatchConflict means that the batch's name belongs to other rows than those of the file.
@@ -37,7 +41,7 @@ type commitment struct {
 	// reference has the digest of the rows. If format version 4 has started the batch, it also has the batch's ID.
 	reference string
 	fee       uint64 // The fee in force when the batch started, which is the default limit for its rows.
-	// sequence and time are those of its receipt. The catalog stores neither, so there they are 0 and the time of the record.
+	// sequence and time are those of its receipt. The catalog does not store sequence, so there it is 0.
 	sequence uint64
 	time     protocol.Timestamp
 }
@@ -51,9 +55,11 @@ func (c *commitment) getRowsText() string { return c.reference[:min(len(c.refere
 
 // getID returns "" for a batch that an earlier version has started.
 func (c *commitment) getID() string {
-	_, id, _ := strings.Cut(c.reference[len(c.getRowsText()):], " ")
-	return strings.TrimSuffix(id, overtakingSuffix)
+	_, id, _ := strings.Cut(strings.Replace(c.reference[len(c.getRowsText()):], followUpSeparator, " ", 1), " ")
+	return strings.TrimSuffix(strings.TrimSuffix(id, overtakingSuffix), temporarySuffix)
 }
+
+func (c *commitment) isFollowUp() bool { return strings.Contains(c.reference, followUpSeparator) }
 
 // getDisplayedID returns the value for Options.IgnoredBatchIDs. A batch without an ID has a prefix of its digest.
 func (c *commitment) getDisplayedID() string {
@@ -88,11 +94,18 @@ func (r *runner) buildCommitmentReference() (string, error) {
 		return computeCommitmentReference(r.journal.File.Rows), nil
 	}
 	closingKey, err := protocol.HashPaymentKey(r.payer.GetAddress(), r.journal.deriveOpenKey(r.closingIndex))
-	reference := r.rowsText + " " + formatBatchID(closingKey)
+	reference := r.formatReference(formatBatchID(closingKey))
 	if len(r.IgnoredBatchIDs) > 0 {
 		reference += overtakingSuffix
 	}
 	return reference, err
+}
+
+func (r *runner) formatReference(batchID string) string {
+	if r.journal.isFollowUp() {
+		return r.rowsText + followUpSeparator + batchID
+	}
+	return r.rowsText + " " + batchID
 }
 
 // deriveCommitmentKey returns the payment key of a batch's commitment. Changing this function would let old batches change.

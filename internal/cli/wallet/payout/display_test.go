@@ -284,6 +284,9 @@ func TestMisreadAndDisplayedReferencesAreDuplicates(t *testing.T) {
 		ledger, misread.Path = newMockLedger(), payout.BuildFollowUpName("may.xlsx")
 		requireRun(t, vfs.NewMem(), export, ledger, payout.Options{}, 1, "")
 		requireRun(t, vfs.NewMem(), misread, ledger, payout.Options{}, 0, resemblance)
+		ledger = newMockLedger()
+		requireRun(t, vfs.NewMem(), misread, ledger, payout.Options{}, 1, "")
+		requireRun(t, vfs.NewMem(), export, ledger, payout.Options{}, 0, resemblance)
 	}
 }
 

@@ -124,7 +124,8 @@ func (f *duplicateFinder) searchJournal(journalName string) error {
 	log, err := f.journal.catalog.openJournalLog(journalName, func(state *RowState) {
 		if f.resemblesUnpaidRow(state.Payment) {
 			mayHavePaid[state.rowID] = state.mayHavePaid() && (state.Time == 0 || state.Time >= f.start)
-			isInFlight[state.rowID] = state.Status == client.StatusUnknown && state.validUntil == 0 // Version 1 signed no key.
+			lacksReceipt := state.Status == client.StatusUnknown || state.Status == client.StatusRefused
+			isInFlight[state.rowID] = lacksReceipt && state.validUntil == 0 // Version 1 signed no key.
 			if state.Status == StatusWithdrawn {
 				f.recordWithdrawal(batchName, state.Payment)
 			}

@@ -168,3 +168,31 @@ func TestPartlyPaidBatchContinuesDespiteEarlierCommitment(t *testing.T) {
 	ledger.setStatus(client.StatusSettled)
 	requireRun(t, vfs.NewMem(), june, ledger, payout.Options{}, 1, "")
 }
+
+func TestDuplicateWindowDoesNotMoveOnAnotherHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, ledger, may := vfs.NewMem(), newMockLedger(), buildFile("may", "5 rent")
+		ledger.setStatus(client.StatusRejected)
+		requireRun(t, vfs.NewMem(), may, ledger, payout.Options{}, 0, "")
+		ledger.setStatus(client.StatusSettled)
+		requireRun(t, vfs.NewMem(), buildFile("urgent", "5 rent"), ledger, payout.Options{AllowDuplicates: true}, 1, "")
+		time.Sleep(payout.DefaultDuplicateWindow + time.Hour)
+		requireRun(t, disk, may, ledger, payout.Options{}, 0, "")
+		requireRun(t, disk, may, ledger, payout.Options{RetryRejected: true}, 0, resemblance)
+	})
+}
+
+func TestBackupWithoutIndexWaitsForUnfinishedBatch(t *testing.T) {
+	disk, ledger := vfs.NewMem(), newMockLedger()
+	ledger.setStatus(client.StatusUnknown)
+	requireRun(t, disk, buildFile("may", "5 rent", "9 water"), ledger, payout.Options{}, 0, "")
+	ledger.setStatus(client.StatusSettled)
+	names, err := disk.List("/state")
+	require.NoError(t, err)
+	for _, name := range names {
+		if name != "runs" {
+			require.NoError(t, disk.RemoveAll("/state/"+name))
+		}
+	}
+	requireRun(t, disk, buildFile("urgent", "9 water"), ledger, payout.Options{}, 0, unfinishedBatch)
+}

@@ -15,10 +15,11 @@ import (
 // Journal is what one host knows about a batch. No payment depends on it: any copy is safe, and so is none.
 // The caller must exclude other processes from its directory.
 type Journal struct {
-	File       *File
-	states     []RowState    // By row of File.
-	rowIndexes map[rowID]int // Into states.
-	commitment *commitment   // Nil until the ledger is known to have one.
+	File          *File
+	states        []RowState    // By row of File.
+	rowIndexes    map[rowID]int // Into states.
+	commitment    *commitment   // Nil until the ledger is known to have one.
+	resumptionFee uint64        // Of the record with which this run has repeated the commitment.
 	// isLegacyFile states that version 1 or 2 has run a file at the path of File, with all its rows.
 	isLegacyFile bool
 	// unsettledLegacyIndexes are those of the rows that its journal does not list as settled.
@@ -57,6 +58,9 @@ func OpenJournal(fileSystem vfs.FS, directory string, file *File, batchName stri
 		j.log, err = catalog.openJournalLog(j.journalName, func(state *RowState) {
 			if index, isInFile := j.rowIndexes[state.rowID]; isInFile && state.Status != StatusPending {
 				j.states[index] = *state
+			}
+			if j.commitment != nil && state.Time != 0 { // Version 3 stored the time of this host's first run, which can be much later.
+				j.commitment.time = min(j.commitment.time, state.Time)
 			}
 		})
 	}
@@ -124,7 +128,9 @@ func (j *Journal) recordStart() error {
 		}
 		err := j.catalog.appendFingerprints(j.journalName, fingerprints)
 		if err == nil && j.commitment != nil {
-			err = j.catalog.appendRun(runRecord{journalName: j.journalName, event: eventCommit, commitment: *j.commitment})
+			err = j.catalog.appendRun(runRecord{
+				journalName: j.journalName, time: j.commitment.time, event: eventCommit, commitment: *j.commitment,
+			})
 		}
 		if err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/protocol"
 )
@@ -170,6 +171,9 @@ func (l *mockLedger) executePayment(payment client.Payment, status client.Status
 func (l *mockLedger) settlePayment(payment client.Payment, decideStatus func() client.Status) client.Result {
 	if result, hasExecuted := l.findResult(payment.Key); hasExecuted {
 		return result
+	}
+	if !payment.ValidUntil.IsZero() && time.Now().After(payment.ValidUntil) {
+		return client.Result{Status: client.StatusRefused, Err: &client.RefusalError{Code: api.RefusalCode_REFUSAL_CODE_EXPIRED}}
 	}
 	status := client.StatusRefused
 	if *payment.MaxFee >= l.fee {

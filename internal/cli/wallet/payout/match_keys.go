@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
-	"slices"
+	"maps"
 
 	"github.com/nalora/nalora/internal/cli/wallet/spreadsheet"
 	"github.com/nalora/nalora/internal/storage/store"
@@ -73,7 +73,9 @@ func (c *catalog) appendFingerprints(journalName string, fingerprints fingerprin
 	if err != nil {
 		return err
 	}
-	for record := range slices.Chunk(fingerprints, maxRecordFingerprints) {
+	// The last record is never full, so that a copy which lacks it is known to be incomplete.
+	for start := 0; start <= len(fingerprints); start += maxRecordFingerprints {
+		record := fingerprints[start:min(len(fingerprints), start+maxRecordFingerprints)]
 		if _, err := index.Append(&record); err != nil {
 			return errors.Join(err, index.Close())
 		}
@@ -81,10 +83,12 @@ func (c *catalog) appendFingerprints(journalName string, fingerprints fingerprin
 	return errors.Join(index.Sync(), index.Close())
 }
 
-// selectFingerprints returns those of fingerprints that the index of journalName has.
+// selectFingerprints returns those of fingerprints that the index of journalName has, or all of them if it is missing or incomplete,
+// as in a backup that ran while the batch started.
 func (c *catalog) selectFingerprints(journalName string, fingerprints map[uint64]bool) (map[uint64]bool, error) {
-	selected := map[uint64]bool{}
+	selected, isComplete := map[uint64]bool{}, false
 	index, err := c.openIndex(journalName, func(record fingerprintRecord) {
+		isComplete = len(record) < maxRecordFingerprints
 		for _, fingerprint := range record {
 			if fingerprints[fingerprint] {
 				selected[fingerprint] = true
@@ -93,6 +97,9 @@ func (c *catalog) selectFingerprints(journalName string, fingerprints map[uint64
 	})
 	if err != nil {
 		return nil, err
+	}
+	if !isComplete {
+		selected = maps.Clone(fingerprints)
 	}
 	return selected, index.Close()
 }

@@ -36,21 +36,23 @@ func (v *referenceVariants) indexForms(
 	return indexes[key]
 }
 
-// listBatchRanges returns the sequence numbers of the commitment and the closing of each batch with an ID.
+// listBatchRanges returns the sequence numbers of the commitment and the closing of each batch with an ID, except follow-ups.
 func (h *batchHistory) listBatchRanges() (ranges [][2]uint64) {
 	for _, batch := range h.commitments {
-		if ValidateBatchID(batch.getID()) == nil {
+		if ValidateBatchID(batch.getID()) == nil && !batch.isFollowUp() {
 			ranges = append(ranges, [2]uint64{batch.sequence, h.findClosing(&batch).sequence})
 		}
 	}
 	return ranges
 }
 
+func (j *Journal) isFollowUp() bool { return len(listParentBatchNames(j.batchName)) > 0 }
+
 // matchVariants compares the debits that addEntry has deferred. It can take a minute for a large file.
 func (f *duplicateFinder) matchVariants() {
 	variants, batchRanges := &f.variants, f.batches.listBatchRanges()
 	// Only earlier versions misread references, and their follow-up files keep that text.
-	canRowsBeMisread := f.journal.File.Refusal != nil || len(listParentBatchNames(f.journal.batchName)) > 0
+	canRowsBeMisread := f.journal.File.Refusal != nil || f.journal.isFollowUp()
 	for _, debit := range variants.debits {
 		key := Payment{Recipient: debit.Recipient, Amount: debit.Amount}
 		var references []string

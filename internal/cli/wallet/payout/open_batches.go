@@ -59,7 +59,7 @@ func (h *batchHistory) findClosing(batch *commitment) closing {
 func (f *duplicateFinder) isRedundantCopy(batch *commitment, ignoredIDs []string) bool {
 	for _, first := range f.batches.commitments {
 		if first.sequence >= batch.sequence || first.getRowsText() != batch.getRowsText() || first.isOfSameBatch(batch) ||
-			ValidateBatchID(first.getID()) != nil {
+			ValidateBatchID(first.getID()) != nil || first.isTemporary() {
 			continue
 		}
 		end := f.batches.findClosing(&first)
@@ -93,8 +93,8 @@ func (h *batchHistory) canRetry(batchName string, rejected rejection) bool {
 }
 
 // findOpenBatch returns the newest other batch that may still pay a row of the file, or nil. A commitment does not reveal its rows,
-// so only the result of findClosing proves that the account's entries have all of them.
-func (f *duplicateFinder) findOpenBatch(ignoredIDs []string) (newest *openBatch) {
+// so only the result of findClosing proves that the account's entries have all of them. The entries before blockTime are read.
+func (f *duplicateFinder) findOpenBatch(ignoredIDs []string, blockTime protocol.Timestamp) (newest *openBatch) {
 	// A batch that has sent payments was accepted before. A later one waits for it, unless it ignores it or sees no record of it.
 	history, isAccepted := &f.batches, f.journal.hasSentPayments()
 	// Versions 1 and 2 wrote no record before their rows, so a batch with an ID that precedes the record has not waited.
@@ -117,6 +117,9 @@ func (f *duplicateFinder) findOpenBatch(ignoredIDs []string) (newest *openBatch)
 		isOpen := isUnfinished || slices.ContainsFunc(f.rejections, func(rejected rejection) bool {
 			return other.sequence < rejected.sequence && rejected.sequence <= end.sequence && history.canRetry(name, rejected)
 		})
+		if other.isTemporary() {
+			end, isOpen = closing{}, f.isTemporaryRecordOpen(&other, blockTime)
+		}
 		if isOpen && (newest == nil || newest.sequence < other.sequence) {
 			newest = &openBatch{commitment: other, name: name, isFinished: end.sequence != 0}
 		}
@@ -140,6 +143,9 @@ func (b *openBatch) describeRefusal(path string) error {
 	if b.getID() == "" {
 		state = "is of format version 3 or earlier, and the ledger does not show that it has finished"
 		advice = "Let it finish, or run it again."
+	}
+	if b.isTemporary() {
+		state, advice = "can pay rows until "+b.time.Add(temporaryRecordLifetime).Time().Format(time.RFC3339), "Run this file after that."
 	}
 	if b.isFinished {
 		state, advice = "can retry a rejected row that the file repeats", "Run it with --retry-rejected or --withdraw."

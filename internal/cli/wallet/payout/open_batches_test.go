@@ -309,14 +309,16 @@ func TestResumedBatchOfEarlierVersionWaitsForRunningBatch(t *testing.T) {
 }
 
 func TestRowInFlightThatAnotherHostHasWithdrawnIsNoDuplicate(t *testing.T) {
-	disk, ledger, may := vfs.NewMem(), newMockLedger(), buildFile("may", "1 power", "5 rent")
-	followUp := buildFile(payout.BuildFollowUpName("may"), "1 power", "5 rent")
-	ledger.setStatus(client.StatusUnknown)
-	requireRun(t, disk, may, ledger, payout.Options{}, 0, "")
-	ledger.setStatus(client.StatusSettled)
-	requireRun(t, disk, followUp, ledger, payout.Options{}, 0, `in batch "may"`)
-	requireRun(t, vfs.NewMem(), may, ledger, payout.Options{Withdraw: true}, 0, "")
-	requireRun(t, disk, followUp, ledger, payout.Options{}, 2, "")
+	for _, status := range []client.Status{client.StatusUnknown, client.StatusRefused} {
+		disk, ledger, may := vfs.NewMem(), newMockLedger(), buildFile("may", "1 power", "5 rent")
+		followUp := buildFile(payout.BuildFollowUpName("may"), "1 power", "5 rent")
+		ledger.setStatus(status)
+		requireRun(t, disk, may, ledger, payout.Options{}, 0, "")
+		ledger.setStatus(client.StatusSettled)
+		requireRun(t, disk, followUp, ledger, payout.Options{}, 0, `in batch "may"`)
+		requireRun(t, vfs.NewMem(), may, ledger, payout.Options{Withdraw: true}, 0, "")
+		requireRun(t, disk, followUp, ledger, payout.Options{}, 2, "")
+	}
 }
 
 func TestPartlyWithdrawnBatchOfVersion3IsNotPassed(t *testing.T) {

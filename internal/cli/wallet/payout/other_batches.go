@@ -79,11 +79,16 @@ func (f *duplicateFinder) listOtherBatches(isSelected func(other commitment, isE
 		knownNames = append(knownNames, getBatchName(journalName))
 	}
 	names, namesByID := map[protocol.PaymentKey]string{}, map[string]string{}
+	for _, run := range journal.catalog.runs { // The first record of a batch can be outside the window.
+		if id := run.commitment.getID(); id != "" {
+			namesByID[id] = getBatchName(run.journalName)
+		}
+	}
 	for _, name := range knownNames {
 		key := history.hashKey(deriveCommitmentKey(name))
 		names[key] = name
-		if first := history.commitments[key]; first.getID() != "" {
-			namesByID[first.getID()] = name // For the records of its resumptions.
+		if first := history.commitments[key]; first.reference != "" {
+			namesByID[first.getDisplayedID()] = name // For the records of its resumptions.
 		}
 	}
 	selected := map[commitment]string{}
@@ -118,7 +123,8 @@ func (f *duplicateFinder) describeEqualBatch() error {
 	var first *commitment
 	advice := "Run it again under its name to pay what it has left."
 	for other, name := range f.listEarlierBatches() {
-		if other.getRowsText() != f.rowsText || (name != "" && f.isWithdrawn(name)) || (first != nil && first.sequence < other.sequence) {
+		if other.getRowsText() != f.rowsText || other.isTemporary() || (name != "" && f.isWithdrawn(name)) ||
+			(first != nil && first.sequence < other.sequence) {
 			continue
 		}
 		if first = &other; name != "" {

@@ -35,7 +35,8 @@ type Summary struct {
 func (j *Journal) Summarize() Summary {
 	summary := Summary{RowCount: len(j.File.Rows), Total: j.File.Total, StatusCounts: map[client.Status]int{}, Omissions: j.File.Omissions}
 	if j.commitment != nil {
-		summary.Fees, summary.BatchFee = j.commitment.fee, j.commitment.fee
+		summary.BatchFee = j.commitment.fee + j.resumptionFee
+		summary.Fees = summary.BatchFee
 	}
 	var lastSettledTime protocol.Timestamp
 	for _, state := range j.states {

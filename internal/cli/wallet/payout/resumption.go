@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/protocol"
@@ -13,11 +14,35 @@ import (
 // A resumed batch repeats its commitment, with overtakingSuffix, if other batches would otherwise not wait for it: its newest record
 // may have left their duplicate window, or precedes a batch that the run ignores.
 
-func (c *commitment) isOvertaking() bool { return strings.HasSuffix(c.reference, overtakingSuffix) }
+// temporaryRecordLifetime covers the wait for an ignored batch and the payment of MaxRows rows. Changing it would let batches overlap.
+const temporaryRecordLifetime = 30 * time.Minute
 
-// isOfSameBatch reports whether both are records of one batch with an ID.
+func (c *commitment) isTemporary() bool { return strings.HasSuffix(c.reference, temporarySuffix) }
+
+func (c *commitment) isOvertaking() bool {
+	return strings.HasSuffix(c.reference, overtakingSuffix) || c.isTemporary()
+}
+
+// hasUnusedClosingKey reports whether a later receipt will show other batches that the journal's batch has finished.
+func (r *runner) hasUnusedClosingKey() bool {
+	closing := &r.journal.states[r.closingIndex]
+	return r.journal.commitment.getID() != "" && closing.isOpen() && closing.getOpenAttempt() == 0
+}
+
+// isTemporaryRecordOpen reports whether the run that wrote record can pay a row after blockTime, unless its batch's first record
+// already decides that for a batch that has not started before record.
+func (f *duplicateFinder) isTemporaryRecordOpen(record *commitment, blockTime protocol.Timestamp) bool {
+	for _, first := range f.batches.commitments {
+		if !f.isResumed && !first.isOvertaking() && first.isOfSameBatch(record) {
+			return false
+		}
+	}
+	return blockTime <= record.time.Add(temporaryRecordLifetime)
+}
+
+// isOfSameBatch reports whether both are records of one batch. Batches without an ID share their displayed one if they have equal rows.
 func (c *commitment) isOfSameBatch(other *commitment) bool {
-	return other != nil && c.getID() != "" && c.getID() == other.getID()
+	return other != nil && (c.getID() != "" || other.getID() != "") && c.getDisplayedID() == other.getDisplayedID()
 }
 
 // mayBeOutsideWindow reports whether a batch that starts at startTime, with the entry sequence, may see no record of the journal's batch.
@@ -28,7 +53,7 @@ func (f *duplicateFinder) mayBeOutsideWindow(startTime protocol.Timestamp, seque
 	}
 	recordTime := own.time
 	for _, record := range f.batches.commitments {
-		if record.isOfSameBatch(own) && record.sequence < sequence {
+		if record.isOfSameBatch(own) && !record.isTemporary() && record.sequence < sequence {
 			recordTime = max(recordTime, record.time)
 		}
 	}
@@ -38,12 +63,12 @@ func (f *duplicateFinder) mayBeOutsideWindow(startTime protocol.Timestamp, seque
 // needsResumptionRecord reports whether the run must repeat the commitment before it sends rows.
 func (r *runner) needsResumptionRecord() bool {
 	own, finder := r.journal.commitment, r.finder
-	if own == nil || own.getID() == "" || finder == nil || len(finder.indexes) == 0 {
+	if own == nil || finder == nil || len(finder.indexes) == 0 {
 		return false
 	}
 	var overtakingSequence, ignoredSequence uint64
 	for _, record := range finder.batches.commitments {
-		if isOwn := record.isOfSameBatch(own); isOwn && record.isOvertaking() {
+		if isOwn := record.isOfSameBatch(own); isOwn && record.isOvertaking() && r.hasUnusedClosingKey() {
 			overtakingSequence = max(overtakingSequence, record.sequence)
 		} else if !isOwn && slices.Contains(r.IgnoredBatchIDs, record.getDisplayedID()) {
 			ignoredSequence = max(ignoredSequence, record.sequence)
@@ -54,14 +79,18 @@ func (r *runner) needsResumptionRecord() bool {
 
 // recordResumption repeats the commitment, and extends the search for duplicates to the new record.
 func (r *runner) recordResumption(ctx context.Context) error {
+	suffix := temporarySuffix
+	if r.hasUnusedClosingKey() {
+		suffix = overtakingSuffix
+	}
 	r.watchdog.reset()
 	result, err := r.payer.Pay(ctx, client.Payment{
 		Key: fmt.Sprintf("%s-%d", deriveCommitmentKey(r.journal.batchName), r.searchedCount), Recipient: r.payer.GetAddress(), Amount: 1,
-		Reference: []byte(r.rowsText + " " + r.journal.commitment.getID() + overtakingSuffix), MaxFee: &r.feeLimit,
+		Reference: []byte(r.formatReference(r.journal.commitment.getDisplayedID()) + suffix), MaxFee: &r.feeLimit,
 	})
 	if result.Receipt == nil {
 		return fmt.Errorf("record the resumption of batch %q on the ledger: %w", r.journal.batchName, err)
 	}
-	r.areKeysSynced = false
+	r.areKeysSynced, r.journal.resumptionFee = false, result.Receipt.Fee
 	return r.extendSearch(ctx, result.Receipt.Sequence)
 }

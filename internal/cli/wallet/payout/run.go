@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/protocol"
 )
@@ -18,7 +19,7 @@ import (
 const (
 	// chunkRows is the number of rows that share one journal sync.
 	chunkRows = 2048
-	// maxPasses bounds how often one run moves a row to its next key because the previous one was not executed.
+	// maxPasses bounds how often one run sends a row again because it was not executed.
 	maxPasses = 3
 )
 
@@ -99,6 +100,8 @@ type runner struct {
 	awaitedCount     int                // The number of sent rows without a last result.
 	// isInFlight has the indexes of the sent rows that have neither a debit nor a last result.
 	isInFlight map[int]bool
+	isExpired  map[int]bool     // Has the indexes of the rows of this pass whose signing has expired.
+	deadline   *signingDeadline // Nil if finder is.
 }
 
 // Run pays every row of journal that is not yet paid, rejected or withdrawn. A nil error means that it has a last
@@ -183,22 +186,23 @@ func (r *runner) readBalance(ctx context.Context) (*client.Balance, error) {
 	return r.payer.AwaitBalance(ctx)
 }
 
-// runPass sends the rows at indexes, and returns those that need their next key.
+// runPass sends the rows at indexes, and returns those that need their next key or a new signing.
 func (r *runner) runPass(ctx context.Context, indexes []int) ([]int, error) {
 	r.watchdog.reset()
 	if err := r.payRows(ctx, indexes); err != nil {
 		return nil, err
 	}
 	r.areKeysSynced = false // Another host may have used the next key of a row that failed.
+	expiredIndexes := r.listExpiredRows(indexes)
 	indexes = slices.DeleteFunc(indexes, func(index int) bool { return !r.journal.states[index].hasFailed() })
 	readIndexes, err := r.refreshStates(ctx, indexes)
 	if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(indexes, func(index int) bool {
+	return append(slices.DeleteFunc(indexes, func(index int) bool {
 		status := r.journal.states[index].Status
 		return status != client.StatusNotExecuted && (status != client.StatusRejected || !r.Withdraw)
-	}), r.saveStates(readIndexes)
+	}), expiredIndexes...), r.saveStates(readIndexes)
 }
 
 func (r *runner) saveStates(indexes []int) error {
@@ -212,7 +216,7 @@ func (r *runner) saveStates(indexes []int) error {
 
 // payRows leaves the closing row pending unless every other row has a receipt. It does not wait for their credits before that row.
 func (r *runner) payRows(ctx context.Context, indexes []int) error {
-	r.events, r.isInFlight = make(chan *event, 2*len(indexes)), map[int]bool{}
+	r.events, r.isInFlight, r.isExpired = make(chan *event, 2*len(indexes)), map[int]bool{}, map[int]bool{}
 	closing := &r.journal.states[r.closingIndex]
 	isDeferred := func(index int) bool {
 		return index == r.closingIndex && closing.isOpen() && closing.getOpenAttempt() == 0
@@ -238,6 +242,9 @@ func (r *runner) payRows(ctx context.Context, indexes []int) error {
 func (r *runner) sendChunks(ctx context.Context, indexes []int) error {
 	for chunk := range slices.Chunk(indexes, chunkRows) {
 		if err := r.receiveUntil(ctx, func() bool { return len(r.events) == 0 }); err != nil {
+			return err
+		}
+		if err := r.renewDeadline(ctx); err != nil {
 			return err
 		}
 		if err := r.recordAttempts(chunk); err != nil {
@@ -268,7 +275,9 @@ func (r *runner) submitRow(ctx context.Context, index int, callbacks client.Call
 		return r.payer.SubmitCancellation(ctx, key, r.feeLimit, callbacks)
 	}
 	payment := r.journal.states[index].toClientPayment(key)
-	payment.MaxFee = &r.feeLimit
+	if payment.MaxFee = &r.feeLimit; r.deadline != nil {
+		payment.ValidUntil = r.deadline.validUntil.Time()
+	}
 	return r.payer.SubmitPayment(ctx, payment, callbacks)
 }
 
@@ -328,6 +337,10 @@ func (r *runner) recordEvent(received *event) error {
 	delete(r.isInFlight, received.index)
 	if r.Withdraw && received.result.Receipt == nil {
 		return nil
+	}
+	if refusal, isRefusal := errors.AsType[*client.RefusalError](received.result.Err); isRefusal && received.result.Receipt == nil &&
+		refusal.Code == api.RefusalCode_REFUSAL_CODE_EXPIRED {
+		r.isExpired[received.index] = true
 	}
 	state := &r.journal.states[received.index]
 	state.startAttempt()

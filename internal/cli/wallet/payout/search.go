@@ -116,13 +116,18 @@ func (r *runner) completeSearch(ctx context.Context, isResumed bool) error {
 	if err := r.extendSearch(ctx, r.journal.commitment.sequence); err != nil {
 		return err
 	}
+	runLimit := minPayoutInterval
 	if r.needsResumptionRecord() {
+		if !r.hasUnusedClosingKey() {
+			runLimit = temporaryRecordLifetime
+		}
 		if err := r.recordResumption(ctx); err != nil {
 			return err
 		}
 	}
 	// From its record on, a new run of an ignored batch waits for this one.
-	r.signingsExpireAt = max(r.blockTime, r.finder.batches.lastPaymentTime).Add(r.SigningLifetime)
+	startTime := max(r.blockTime, r.finder.batches.lastPaymentTime)
+	r.signingsExpireAt, r.deadline = startTime.Add(r.SigningLifetime), r.newSigningDeadline(startTime, runLimit)
 	if isResumed {
 		return r.awaitEarlierBatches(ctx, r.blockTime.Add(r.MaxClockError))
 	}
@@ -133,7 +138,7 @@ func (r *runner) completeSearch(ctx context.Context, isResumed bool) error {
 // Only receipts let it pass a batch, or for an ignored one the expiry of its signings. The timeouts decide when it fails.
 func (r *runner) awaitEarlierBatches(ctx context.Context, minBlockTime protocol.Timestamp) error {
 	for blockTime := r.blockTime; ; {
-		open := r.finder.findOpenBatch(r.IgnoredBatchIDs)
+		open := r.findOpenBatch(r.IgnoredBatchIDs)
 		if blockTime >= minBlockTime && open == nil {
 			if !r.canIgnoredBatchExecute() {
 				return nil
@@ -163,6 +168,10 @@ func (r *runner) awaitEarlierBatches(ctx context.Context, minBlockTime protocol.
 	}
 }
 
+func (r *runner) findOpenBatch(ignoredIDs []string) *openBatch {
+	return r.finder.findOpenBatch(ignoredIDs, max(r.blockTime, r.searchedTime))
+}
+
 // outlastStall is Payer.AwaitBalance, repeated during a stall or an outage until the watchdog ends ctx.
 func (r *runner) outlastStall(ctx context.Context) (*client.Balance, error) {
 	for {
@@ -177,7 +186,7 @@ func (r *runner) outlastStall(ctx context.Context) (*client.Balance, error) {
 // canIgnoredBatchExecute reports whether a row that an ignored batch signed before this run's record can execute after the searched
 // entries. A frozen gateway can hold such a signing although no host is running the batch.
 func (r *runner) canIgnoredBatchExecute() bool {
-	return len(r.IgnoredBatchIDs) > 0 && r.SigningLifetime > 0 && r.searchedTime < r.signingsExpireAt && r.finder.findOpenBatch(nil) != nil
+	return len(r.IgnoredBatchIDs) > 0 && r.SigningLifetime > 0 && r.searchedTime < r.signingsExpireAt && r.findOpenBatch(nil) != nil
 }
 
 // extendSearch searches the entries up to lastSequence that the run has not read yet.

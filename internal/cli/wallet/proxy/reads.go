@@ -61,7 +61,7 @@ func (w *streamWriter) finishStream(err error) error {
 	return err
 }
 
-// parseQuery refuses unknown parameters, because ignoring a mistyped bound would change the query.
+// parseQuery refuses unknown and empty parameters, because ignoring a mistyped or unset bound would change the query.
 func parseQuery(request *http.Request, names ...string) (url.Values, error) {
 	// A query decodes "+" as a space, but here it only occurs in a time zone offset.
 	query, err := url.ParseQuery(strings.ReplaceAll(request.URL.RawQuery, "+", "%2B"))
@@ -72,6 +72,9 @@ func parseQuery(request *http.Request, names ...string) (url.Values, error) {
 		if !slices.Contains(names, name) || len(values) > 1 {
 			return nil, newInvalidRequestError(fmt.Errorf("parameter %.40q is unknown or repeated, expected %s",
 				name, strings.Join(names, ", ")))
+		}
+		if values[0] == "" {
+			return nil, newInvalidRequestError(fmt.Errorf("parameter %q is empty; give it a value, or omit it", name))
 		}
 	}
 	return query, nil
