@@ -81,8 +81,8 @@
 ## Resumptions without a closing key
 
 - **Found by** reading, and the second also by an independent test of payouts at 3628e0fc.
-- **Symptom:** a resumed batch of version 3 wrote no record, so a batch that it ignored could be resumed beside it. The record of a `--retry-rejected` named a closing key that was used already, so it counted as finished at once,
-  and as unfinished once that receipt had left the window, which blocked every payout for days.
+- **Symptom:** a resumed batch of version 3 wrote no record, so a batch that it ignored could be resumed beside it. The record of a `--retry-rejected` named a closing key that was used already, so it counted as finished at once, and another host paid a row beside it.
+  It counted as unfinished once that receipt had left the window, which blocked every payout for days.
 - **Fix:** such a record ends with `*`. It is open for 30 minutes, and the run's rows expire by then. A new batch whose window has the first record decides by that one, so a retry on the next day blocks nothing.
   The summary now includes the fee of the run's record.
 - **Cost:** one fee for each such run, and 30 minutes for batches that cannot see the first record.

@@ -22,7 +22,8 @@ var (
 		`(?i)^(grand |sub[ -]?)?(totals?|totale|totaal|sum|summe|zwischensumme|gesamt(summe|betrag)?)\b|\btotal:?$`)
 	// lostTextPattern matches what a spreadsheet or a typist leaves instead of a cell's text: an error value, a rounded
 	// number, or a ditto mark.
-	lostTextPattern = regexp.MustCompile(`^(#(N/A|NV|[A-Z/0]+[!?]|##+)|\d([.,]\d+)?E\+\d\d|[- ]*("|''|〃|“|”|„|(?i:ditto))[- ]*)$`)
+	lostTextPattern = regexp.MustCompile(`^(#(\p{Lu}/\p{Lu}|NV|[¡¿]?[\p{Lu}/0_]+[!?]|##+)|(Err|Fehler):\d{3}|` +
+		`\d([.,]\d+)?[Ee]\+\d{2,3}|[- ]*("|''|〃|“|”|„|(?i:ditto))[- ]*)$`)
 )
 
 // Payment is the content of a row.
@@ -90,10 +91,11 @@ type totalRow struct {
 
 type fileReader struct {
 	*File
-	shardCount int
-	amounts    *spreadsheet.AmountColumn
-	totalRows  []totalRow
-	paidTotals spreadsheet.TotalDetector
+	shardCount    int
+	checksDisplay bool
+	amounts       *spreadsheet.AmountColumn
+	totalRows     []totalRow
+	paidTotals    spreadsheet.TotalDetector
 }
 
 // ReadFile validates the whole file at path.
@@ -114,7 +116,7 @@ func ReadFile(path string, options FileOptions) (*File, error) {
 		return nil, err
 	}
 	file := &File{Path: path, ModificationTime: info.ModTime(), network: options.Network, payer: options.Payer}
-	reader := &fileReader{File: file, shardCount: options.ShardCount}
+	reader := &fileReader{File: file, shardCount: options.ShardCount, checksDisplay: !options.SkipsDisplayChecks}
 	if err := reader.readTable(input, options); err != nil {
 		return nil, fmt.Errorf("%s is invalid, and this run paid nothing:\n%w", path, err)
 	}
@@ -196,7 +198,7 @@ func (r *fileReader) readRow(source spreadsheet.Row) error {
 		return fmt.Errorf("recipient is on %w", shardErr)
 	case len(row.Reference) > protocol.MaxReferenceBytes:
 		return fmt.Errorf("reference has %d bytes, the limit is %d", len(row.Reference), protocol.MaxReferenceBytes)
-	case lostTextPattern.MatchString(row.Reference):
+	case r.checksDisplay && lostTextPattern.MatchString(row.Reference):
 		return fmt.Errorf("reference %q is a ditto mark, a spreadsheet's error or a rounded number; write out its text", row.Reference)
 	case row.Amount > protocol.MaxAmount-r.Total:
 		return fmt.Errorf("the amounts add up to more than %d", uint64(protocol.MaxAmount))

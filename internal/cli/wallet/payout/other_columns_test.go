@@ -1,6 +1,7 @@
 package payout_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"github.com/xuri/excelize/v2"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/cli/wallet/payout"
@@ -125,4 +127,50 @@ func TestUnusedRowsAndSignersAreNoErrors(t *testing.T) {
 	require.ErrorContains(t, err, "not a correct total")
 	_, err = readText(t, "Paid by Sterling transfer;\nRecipient;Amount\n@;1.00", majorUnits)
 	require.ErrorContains(t, err, "Sterling")
+}
+
+func TestStatedUnitIsNeverPaidAsAnother(t *testing.T) {
+	selected := majorUnits
+	selected.AmountColumn = "B"
+	for _, text := range []string{
+		"amount;Whg\n@;1;USD\n@;2;Euro", "amount;FX\n@;1;n/a\n@;2;USD", "amount;other\n@;1;zł", "Kwota (zł)\n@;1", "Amount (Ft)\n@;1",
+	} {
+		_, err := readText(t, "recipient;"+text, selected)
+		require.ErrorContains(t, err, "the network's is EUR", text)
+	}
+	for _, text := range []string{
+		"recipient;amount\n@;1.250,-", "recipient;amount\n@;1'250.–", "All amounts in EUR\nrecipient;amount\n@;1",
+	} {
+		_, err := readText(t, text, minorUnits)
+		require.ErrorContains(t, err, "pass --decimals", text)
+		_, err = readText(t, text, majorUnits)
+		require.NoError(t, err, text)
+	}
+	for _, title := range []string{"Payroll EUR", "EUR", "Amounts in EUR cents", "Amounts in cents", "Amounts"} {
+		_, err := readText(t, title+"\nrecipient;amount;unit\n@;1;ft", minorUnits)
+		require.NoError(t, err, title)
+	}
+	selected.Currency.Code = "SEK"
+	_, err := readText(t, "recipient;Amount (Kr);unit\n@;1;kr", selected)
+	require.NoError(t, err)
+}
+
+func TestUnitInTheNameOfTheSheetIsChecked(t *testing.T) {
+	for name, isRefused := range map[string]bool{"USD": true, "EUR": false, "Yuan": false, "May 2027": false, "ALL": false} {
+		workbook, path := excelize.NewFile(), filepath.Join(t.TempDir(), "may.xlsx")
+		require.NoError(t, errors.Join(workbook.SetSheetName("Sheet1", name), workbook.SetSheetRow(name, "A1", &[]any{"Payee", "Amount"}),
+			workbook.SetSheetRow(name, "A2", &[]any{recipient.String(), 1}), workbook.SaveAs(path), workbook.Close()))
+		_, err := payout.ReadFile(path, majorUnits)
+		require.Equal(t, isRefused, err != nil, name)
+	}
+}
+
+func TestLostReferenceIsRefusedInEveryLocale(t *testing.T) {
+	for reference, isLost := range map[string]bool{
+		"2.10000000003139E+026": true, "1.23457e+15": true, "Err:502": true, "#N/D": true, "#Н/Д": true, "#¡REF!": true,
+		"#1001": false, "#INV": false, "1e15": false,
+	} {
+		_, err := readText(t, "recipient;amount;ref\n@;1;"+reference, minorUnits)
+		require.Equal(t, isLost, err != nil, reference)
+	}
 }

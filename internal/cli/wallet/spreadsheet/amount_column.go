@@ -96,6 +96,9 @@ func (c *AmountColumn) ReadAmount(row Row) (amount uint64, err error) {
 	if err = c.checkMajorUnit(unit); err == nil {
 		amount, err = c.format.parseNumber(number)
 	}
+	if err == nil && c.checksDisplay && !c.format.isMajorUnit() && strings.ContainsAny(number, "-–") { // As in 12,-.
+		err = errors.New("the dash stands for decimals, but amounts are whole minor units; for major units pass --decimals")
+	}
 	if err != nil {
 		return 0, fmt.Errorf("%w %.40q: %w", protocol.ErrInvalidAmount, text, err)
 	}

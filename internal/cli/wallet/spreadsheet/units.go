@@ -34,6 +34,10 @@ var (
 		"euro": "EUR", "dollar": "$", "pound": "£", "sterling": "£", "yen": "JPY", "franken": "CHF", "franc": "CHF", "rupee": "₹",
 		"yuan": "CNY", "renminbi": "CNY", "zloty": "PLN", "złoty": "PLN", "forint": "HUF", "ruble": "RUB", "rouble": "RUB",
 	}
+	// letterSymbols name a currency only in the heading of the amounts and as a whole cell, because they are also abbreviations.
+	letterSymbols = map[string]string{
+		"zł": "PLN", "Zł": "PLN", "kr": "kr", "Kr": "kr", "Kč": "CZK", "Ft": "HUF", "lei": "lei", "руб": "RUB", "грн": "UAH", "лв": "BGN",
+	}
 	// ambiguousCodes are also words, names or abbreviations. In a note they count only as a whole cell, or by titleCurrencyPattern.
 	ambiguousCodes = strings.Fields("ALL AMD ANG BAM BOB CUP GEL MAD MOP PEN PHP RON SOS TOP TRY")
 	// noteHeadingPattern matches the heading of a column in which a single cell can state a unit.
@@ -44,6 +48,8 @@ var (
 	// signerPattern matches a given name that is also a unit, within one cell.
 	signerPattern      = regexp.MustCompile(`(?i:approved|prepared|checked|signed|reviewed|authori[sz]ed) by:? (Yuan|Franc|Sterling|Mio)\b`)
 	titlePhrasePattern = regexp.MustCompile(`(?i)\b(in|en|amounts)\b`)
+	// amountsPhrasePattern distinguishes "Amounts in EUR" from "Paid in EUR", which also fits cents.
+	amountsPhrasePattern = regexp.MustCompile(`(?i)amount|value|figure|betr[aä]g|montant`)
 	// fillerWords can accompany a unit in a text that only states it.
 	fillerWords = strings.Fields("all amount amounts value values figures are is in of us paid pay alle betrag beträge montant montants en")
 	// absentValuePattern matches a cell that states no currency.
@@ -95,7 +101,7 @@ func (c *AmountColumn) checkHeading(heading string, checksDisplay bool) error {
 		if slices.Contains(scaleWords, strings.ToLower(word)) {
 			return fmt.Errorf("%q scales the amounts; write them in full, and remove it", word)
 		}
-		if err := checkCurrency(c.currency.parseCurrency(word)); err != nil {
+		if err := checkCurrency(cmp.Or(c.currency.parseCurrency(word), letterSymbols[word])); err != nil {
 			return err
 		}
 	}
@@ -130,6 +136,9 @@ func (c *AmountColumn) checkNote(cells []string) error {
 		}
 		previous = lower
 	}
+	if err := c.checkStatedMajorUnit(text); err != nil {
+		return err
+	}
 	for _, name := range names {
 		if err := c.CheckCurrency(c.currency.parseCurrency(name)); err != nil {
 			return fmt.Errorf("the word %.20q: %w; %s", name, err, currencyAdvice)
@@ -138,8 +147,20 @@ func (c *AmountColumn) checkNote(cells []string) error {
 	return nil
 }
 
-// DetectOtherCurrencies fails if a title of table names another unit. It makes VisitRows fail if a note or a total does, and
-// CheckRows if an ignored column does.
+// checkStatedMajorUnit fails if text only states that the amounts are in a currency, as "All amounts in EUR" does, and they are read
+// as minor units.
+func (c *AmountColumn) checkStatedMajorUnit(text string) error {
+	text = strings.TrimSpace(text)
+	if statement := c.normalizeUnitStatement(text); amountsPhrasePattern.MatchString(text) && !strings.Contains(statement, " ") {
+		if err := c.checkMajorUnit(c.currency.parseCurrency(statement)); err != nil {
+			return fmt.Errorf("%q: %w; %s", text, err, currencyAdvice)
+		}
+	}
+	return nil
+}
+
+// DetectOtherCurrencies fails if the sheet's name or a title of table names another unit. It makes VisitRows fail if a note or a
+// total does, and CheckRows if an ignored column does.
 func (c *AmountColumn) DetectOtherCurrencies(table *Table) error {
 	if !table.checksDisplay {
 		return nil
@@ -150,6 +171,11 @@ func (c *AmountColumn) DetectOtherCurrencies(table *Table) error {
 			c.otherCurrencies = append(c.otherCurrencies, &otherCurrency{
 				fieldIndex: index, isNamed: currencyColumnPattern.MatchString(heading), isNotes: noteHeadingPattern.MatchString(heading),
 			})
+		}
+	}
+	if sheet := table.source.sheet; sheet != nil && !personalNamePattern.MatchString(sheet.name) {
+		if err := c.checkNote([]string{c.normalizeUnitStatement(sheet.name)}); err != nil {
+			return fmt.Errorf("the name of the sheet: %w", err)
 		}
 	}
 	for _, title := range table.source.sample {
@@ -200,7 +226,9 @@ func (c *AmountColumn) recordOtherCurrencies(row Row) {
 		if err != nil && other.err == nil {
 			other.err = fmt.Errorf("line %d: column %s: %w", row.Line, row.table.describeField(other.fieldIndex), err)
 		}
-		return !isUnit && !other.isNamed && !other.isNotes
+		// Neither n/a nor Euro shows that the column has something else than units.
+		isNeutral := (absentValuePattern.MatchString(cell) && keepDigits(cell) == "") || c.normalizeUnitStatement(cell) != ""
+		return !isUnit && !isNeutral && !other.isNamed && !other.isNotes
 	})
 }
 
@@ -211,7 +239,11 @@ func (c *AmountColumn) checkOtherCell(other *otherCurrency, cell string) (isUnit
 		other.checker = &currencyChecker{network: c.currency.network, acceptedNames: slices.Clone(c.currency.acceptedNames)}
 	}
 	// Bob is a name, and BOB a currency.
-	if name := c.currency.parseCurrency(cell); name != "" && (other.isNamed || cell == strings.ToUpper(cell)) {
+	name := letterSymbols[cell]
+	if name == "" && (other.isNamed || cell == strings.ToUpper(cell)) {
+		name = c.currency.parseCurrency(cell)
+	}
+	if name != "" {
 		if err := other.checker.checkName(name); err != nil {
 			return true, fmt.Errorf("%w; %s", err, currencyAdvice)
 		}
