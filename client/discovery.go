@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"strconv"
@@ -12,9 +11,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 const (
@@ -52,6 +52,8 @@ type discovery struct {
 	configured *gatewaySet
 	list       atomic.Pointer[protocol.GatewayList] // Nil until one is known. Replaced only under mutex.
 
+	comparison *semaphore.Weighted // Held from the comparison of a list to its adoption, so that equal lists are compared once.
+
 	mutex        sync.Mutex
 	downloads    map[*connection]*listDownload // The newest that each gateway's announcements have caused.
 	searchDone   chan struct{}                 // Of the running search, or nil.
@@ -67,7 +69,7 @@ type listDownload struct {
 // loadGateways returns the gateways with which the client starts.
 func (d *discovery) loadGateways() (*gatewaySet, error) {
 	network := d.client.network
-	d.listPath = protocol.GatewayListPath(network.ID)
+	d.listPath, d.comparison = protocol.GatewayListPath(network.ID), semaphore.NewWeighted(1)
 	d.configured, d.downloads = d.client.newGatewaySet(network.Gateways, nil), map[*connection]*listDownload{}
 	if network.PinGateways {
 		return d.configured, nil
@@ -129,31 +131,23 @@ func (d *discovery) adoptList(list *protocol.GatewayList) {
 	d.client.replaceGateways(list.Gateways)
 }
 
-// downloadList returns nil if source has supplied a newer list, or has stated that it has none.
-func (d *discovery) downloadList(ctx context.Context, source *connection) error {
+// downloadList returns nil if source has supplied a newer list, or has stated that it has none. It waits up to
+// witnessTimeout for the lists of other operators.
+func (d *discovery) downloadList(ctx context.Context, source *connection, witnessTimeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, listDownloadTimeout)
 	defer cancel()
-	path := fmt.Sprintf("%s?after=%d", d.listPath, d.list.Load().GetSequence())
-	// reportStage selects HTTP/1.1, so that this concurrent request does not move the client's others to HTTP/2.
-	response, err := source.sendRequest(ctx, httpRequest{method: methodGet, path: path, reportStage: func(stage) {}})
-	if err != nil {
+	list, err := d.fetchList(ctx, source)
+	if list == nil {
 		return err
 	}
-	defer func() { _ = response.body.Close() }()
-	if response.statusCode == statusNoContent {
-		return nil
-	} else if response.statusCode != statusOK {
-		return fmt.Errorf("GET %s: status %d", path, response.statusCode)
+	if err := d.comparison.Acquire(ctx, 1); err != nil {
+		return err
 	}
-	data, err := io.ReadAll(io.LimitReader(response.body, protocol.MaxGatewayListBytes))
-	list := &protocol.GatewayList{}
-	if err == nil {
-		err = codec.Decode(data, list)
+	defer d.comparison.Release(1)
+	if list, err = d.compareWithWitnesses(ctx, source, list, witnessTimeout); err != nil {
+		return err
 	}
-	if err == nil {
-		err = d.acceptList(list)
-	}
-	return err
+	return d.acceptList(list)
 }
 
 // recordAnnouncement reads the protocol.GatewayListHTTPHeader of a response from source, and starts to download a newer list.
@@ -176,7 +170,7 @@ func (d *discovery) recordAnnouncement(source *connection, header string) {
 	d.downloads[source] = download
 	go func() {
 		defer close(download.done)
-		_ = d.downloadList(d.client.ctx, source) // A later announcement or a search repeats it.
+		_ = d.downloadList(d.client.ctx, source, listWitnessTimeout) // A later announcement or a search repeats it.
 	}()
 }
 
@@ -280,15 +274,16 @@ func (d *discovery) searchList(operatorCount int, isRepeated bool) bool {
 	timer := time.NewTimer(searchHedgeDelay)
 	defer timer.Stop()
 	askGateways := func() {
+		requestDuration := searchRoundTrips * findShortestRoundTrip(d.client.gateways.Load().all)
 		for limit := min(len(candidates), max(operatorCount, 2*askedCount)); askedCount < limit; askedCount++ {
 			go func(source *connection) {
-				if d.downloadList(ctx, source) != nil {
+				if d.downloadList(ctx, source, searchWitnessTimeout+requestDuration) != nil {
 					source = nil
 				}
 				responses <- source
 			}(candidates[askedCount])
 		}
-		timer.Reset(searchHedgeDelay + searchRoundTrips*findShortestRoundTrip(d.client.gateways.Load().all))
+		timer.Reset(searchHedgeDelay + requestDuration)
 	}
 	for d.list.Load() == initial && len(operators) < operatorCount && responseCount < len(candidates) {
 		if responseCount == askedCount {

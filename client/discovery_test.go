@@ -15,6 +15,7 @@ import (
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/config/genesis"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
+	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -156,7 +157,7 @@ func TestPhoneDownloadsAnAnnouncedListOnceAndThenNeedsOneRequest(t *testing.T) {
 			_, cost := wallet.settlePayment(destination)
 			require.Equal(t, []int64{1, 1}, []int64{cost.dialCount, cost.requestCount})
 		}
-		require.EqualValues(t, 1, n.countListRequests())
+		require.EqualValues(t, 1+lightclient.DefaultWitnesses, n.countListRequests(), "the source and its witnesses")
 	})
 }
 
@@ -194,6 +195,32 @@ func TestClientRefusesForgedReplayedAndUnderApprovedLists(t *testing.T) {
 				require.Equal(t, n.config.Gateways, connected.ListGateways(), name)
 				require.InDelta(t, 2, n.countListRequests()-requestCount, 1, "%s: each gateway is asked at most once", name)
 				require.Equal(t, n.config.Gateways, n.newClient(client.Options{Checkpoints: store}).ListGateways(), name)
+			}
+		})
+	}
+}
+
+func TestWitnessesRefuteAListOfRetiredUnionKeys(t *testing.T) {
+	for _, forgesHandover := range []bool{false, true} {
+		runOnNetwork(t, shortEpochs, func(t *testing.T, n *mockNetwork) {
+			newUnion := func(name string) *protocol.Union {
+				return &protocol.Union{Threshold: 1, Keys: []protocol.PublicKey{n.DeriveKey(name).PublicKey()}}
+			}
+			var forgedUnion *protocol.Union
+			if forgesHandover {
+				forgedUnion = newUnion("thief")
+			}
+			falseGateways := n.addGateways("false")
+			forged := n.signList(n.signList(nil, falseGateways, nil), falseGateways, forgedUnion)
+			n.publishList(n.signList(nil, n.config.Gateways, newUnion("next union")))
+			n.shards[0].gateways[0].list.Store(forged)
+			time.Sleep(sleepDuration)
+			for range 30 { // Each client asks a random gateway first.
+				connected := n.newClient(client.Options{})
+				_, err := openAccount(connected, n.GetAccount(0, 1)).GetBalance(t.Context())
+				require.NoError(t, err)
+				time.Sleep(2 * time.Second)
+				require.Equal(t, n.config.Gateways, connected.ListGateways())
 			}
 		})
 	}

@@ -170,8 +170,18 @@ func (l *GatewayList) CheckSuccession(previous *GatewayList) error {
 		return fmt.Errorf("%w: its sequence number is %d, expected more than %d",
 			ErrOutdatedGatewayList, l.GetSequence(), previous.GetSequence())
 	}
-	for index, change := range previous.listUnionChanges() {
-		if index >= len(l.UnionChanges) || HashValue(&l.UnionChanges[index].Decision) != HashValue(&change.Decision) {
+	return checkUnionChanges(l.UnionChanges, previous.listUnionChanges())
+}
+
+// CheckUnionChanges checks that l contains or makes every union change of other, whatever their sequence numbers are. It verifies
+// no signature. Errors wrap ErrOutdatedGatewayList.
+func (l *GatewayList) CheckUnionChanges(other *GatewayList) error {
+	return checkUnionChanges(l.listUnionChanges(), other.listUnionChanges())
+}
+
+func checkUnionChanges(changes, required []ApprovedDecision) error {
+	for index, change := range required {
+		if index >= len(changes) || HashValue(&changes[index].Decision) != HashValue(&change.Decision) {
 			return fmt.Errorf("%w: it lacks the union change of list %d", ErrOutdatedGatewayList, change.Decision.Sequence)
 		}
 	}

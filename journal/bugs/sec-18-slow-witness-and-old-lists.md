@@ -16,7 +16,11 @@ A client that is on time waits less, and that is safe within the fault model: it
 its shard's registry, unless the list only hands over to that union (`TestRetiredUnionKeysCanOnlyHandOver`). The cost is that a union which changes its keys and its gateways after the
 resolution needs two lists, and that a gateway which missed the handover takes only the list after it.
 
-**Lists: open.** A dishonest gateway can still give such a list to a wallet that has not seen the handover: `TestKnownIssueRetiredUnionSignsGatewayList`. An expiry would stop every wallet when the
+**Lists: witnesses.** One dishonest gateway could still give such a list to a wallet that had not seen the handover, and a high sequence number then excluded the true list for good. A wallet now asks two other operators before it
+adopts a list. A list that lacks another's union change is refuted, and two conflicting handovers refute each other, so leaked keys can delay a change of the list but not make one (`TestWitnessesRefuteAListOfRetiredUnionKeys`).
+Each new list costs three downloads instead of one, which `TestPhoneDownloadsAnAnnouncedListOnceAndThenNeedsOneRequest` now expects. A wait of 1.5 s in searches too made a wake-up through one surviving URL take 10.5 s, over its test's bound, so a search waits less.
+
+**Lists: open.** A wallet still accepts such a list if no gateway that it asks serves the handover in time: `TestKnownIssueRetiredUnionSignsGatewayList`. An expiry would stop every wallet when the
 union misses a renewal, and leaked keys can sign any date. A client could compare a list's union with the shard's registry, but the gateways of a false list would withhold that proof or,
 with leaked validator keys, forge it.
 
