@@ -2,6 +2,7 @@ package cli
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"sync"
 	"text/tabwriter"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/internal/cli/operator/audit"
@@ -60,7 +62,10 @@ func runAudit(command *cobra.Command, trusted *protocol.Genesis, paths []string)
 		if id, expected := claimed.ComputeNetworkID(), trusted.ComputeNetworkID(); id != expected {
 			return fmt.Errorf("%s: %w: the node belongs to %s, and --network names %s", path, protocol.ErrWrongNetwork, id, expected)
 		}
-		if _, err := os.Stat(filepath.Join(settings.SignerDirectory, crosscheck.EvidenceFileName)); err == nil {
+		evidence, err := crosscheck.ReadEvidence(vfs.Default, settings.SignerDirectory)
+		if err != nil && !errors.Is(err, os.ErrPermission) { // An auditor need not have access to the signer directory.
+			return err
+		} else if evidence != nil {
 			forkedShards = append(forkedShards, settings.Shard)
 		}
 		chainConfig := node.NewChainConfig(settings, trusted)

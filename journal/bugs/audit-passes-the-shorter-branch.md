@@ -6,4 +6,7 @@
 
 **Fix.** For a node with `signer/fork.log` that is ambiguous, and the audit fails and names both heights. The guide also lacked `--lost-archive` in step 5, and the overview did not state what `FINALITY` assumes.
 
-**Tests.** `TestShardsAddUpAtAnyPairOfHeights` checks the rule at four pairs of heights. The finder's script, which also covers the command's reading of `fork.log`, failed before and passes.
+**Tests.** `TestShardsAddUpAtAnyPairOfHeights` checks the rule at four pairs of heights. The finder's script failed before and passes.
+
+**Second fix, found by** reading at 3628e0f. The command tested only whether `fork.log` exists. A node that has halted while catching up, and has resumed, leaves an empty one, so its audit beside running shards could
+report a fork. The command now reads the log. `TestAuditOfAHaltedNodeFailsIfAnotherShardHasCreditedALaterBlock` covers both cases.

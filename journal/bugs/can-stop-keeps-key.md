@@ -11,5 +11,5 @@ that its state names as pending. With a recent tip it still erases only a key th
 
 **Limit.** A replacement key that took effect entirely while the node was stopped looks like the proof of a new join, and stays.
 
-**Tests.** `TestRetiredValidatorWithANewerKeyThanItsStateHasAnErasurePending`. The erasure after the refusal is shown only by the finder's script, on real processes.
+**Tests.** `TestRetiredValidatorWithANewerKeyThanItsStateHasAnErasurePending` and `TestRetiredValidatorErasesANewerKeyThanItsStateOnceItsSuccessorsRefuseIt`.
 The finder's script fails at e29bc12 and passes now.

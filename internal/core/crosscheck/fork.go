@@ -6,6 +6,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/core/peer"
@@ -33,19 +35,28 @@ func (c *Checker) getEvidencePath() string {
 	return c.config.FS.PathJoin(c.config.SignerDirectory, EvidenceFileName)
 }
 
-func (c *Checker) loadEvidence() error {
-	log, records, err := store.OpenLog(c.config.FS, c.getEvidencePath())
+func (c *Checker) loadEvidence() (err error) {
+	c.evidence, err = ReadEvidence(c.config.FS, c.config.SignerDirectory)
+	c.isEvidenceSaved = c.evidence != nil
+	return err
+}
+
+// ReadEvidence returns the content of EvidenceFileName in signerDirectory, and writes nothing. It returns nil unless the node is halted:
+// one that has resumed leaves an empty log.
+func ReadEvidence(fileSystem vfs.FS, signerDirectory string) (evidence *Evidence, _ error) {
+	path := fileSystem.PathJoin(signerDirectory, EvidenceFileName)
+	log, records, err := store.OpenLog(fileSystem, path)
 	if err == nil {
 		err = log.Abandon()
 	}
 	if err == nil && len(records) > 0 {
-		c.evidence, c.isEvidenceSaved = new(Evidence), true
-		err = codec.Decode(records[0], c.evidence)
+		evidence = new(Evidence)
+		err = codec.Decode(records[0], evidence)
 	}
 	if err != nil {
-		return fmt.Errorf("read the evidence of a fork in %s: %w", c.getEvidencePath(), err)
+		return nil, fmt.Errorf("read the evidence of a fork in %s: %w", path, err)
 	}
-	return nil
+	return evidence, nil
 }
 
 // rewriteLog runs off the loop.

@@ -96,7 +96,7 @@ func (r *Replica) readAbandonedChannels(kept *ledger.Version) ([]abandonedChanne
 	height, err := r.findForkHeight(kept)
 	for ; err == nil && height <= r.config.AbandonedBranch.GetCommitted().Header.Height; height++ {
 		var block *protocol.Block
-		block, err = r.config.AbandonedBranch.ReadBlock(height)
+		block, err = r.config.AbandonedBranch.ReadAnyBlock(height)
 		for index := 0; err == nil && index < len(block.Body.Slices); index++ {
 			slice := &block.Body.Slices[index]
 			err = channels[slice.Source.Header.Shard].addSlice(slice, height, index)
@@ -141,7 +141,7 @@ func (r *Replica) replayAbandonedSlices(now time.Time, engine *consensus.Status)
 		channel.isReading = true
 		var block *protocol.Block
 		var err error
-		r.config.Chain.Executor.Go(func() { block, err = r.config.AbandonedBranch.ReadBlock(stored.height) }, func(now time.Time) {
+		r.config.Chain.Executor.Go(func() { block, err = r.config.AbandonedBranch.ReadAnyBlock(stored.height) }, func(now time.Time) {
 			if err == nil {
 				err = r.replaySlice(now, channel, &block.Body.Slices[stored.index])
 			}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"log/slog"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,6 +13,9 @@ import (
 	"github.com/nalora/nalora/internal/core/chain/chaintest"
 	"github.com/nalora/nalora/internal/core/discovery"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/core/peer/peertest"
+	"github.com/nalora/nalora/internal/core/statesync"
 	"github.com/nalora/nalora/internal/node/keys"
 	"github.com/nalora/nalora/protocol"
 )
@@ -116,6 +120,40 @@ func TestRetiredValidatorWithANewerKeyThanItsStateHasAnErasurePending(t *testing
 	require.True(t, r.isErasurePending())
 	r.eraseRetiredKeys(r.chain.GetCommitted().Header.Time.Time())
 	require.Equal(t, replacement.PublicKey(), r.config.Signer.StoredConsensusKey().PublicKey(), "no peer has refused the validator")
+}
+
+func TestRetiredValidatorErasesANewerKeyThanItsStateOnceItsSuccessorsRefuseIt(t *testing.T) {
+	reference := ledgertest.NewNetwork(ledgertest.Options{ShardCount: 1, Stakes: []uint64{10, 10, 10, 10, 10}}).NewChain(t, 0)
+	reference.ReplaceMembers(1)
+	reference.CloseEpoch(reference.SignAllReady()...)
+	reference.AppendBlock(protocol.Body{})
+	for _, isServed := range []bool{true, false} {
+		fileSystem, mailbox := vfs.NewMem(), new(peertest.Mailbox)
+		r := newReplicaAtTip(t, reference, 1, fileSystem)
+		r.syncer = statesync.New(statesync.Config{
+			Chain: r.chain, Network: mailbox.NewNetwork(r.self), Executor: new(peertest.Executor), Random: rand.New(rand.NewPCG(1, 1)),
+			ListSources: func() []peer.ID { return nil }, MayServe: func(peer.ID) bool { return false },
+		})
+		replacement, err := r.config.Signer.CreateReplacementKey()
+		require.NoError(t, err)
+		require.NoError(t, r.config.Signer.EraseKeysBefore(replacement.PublicKey(), 0))
+		now := r.chain.GetCommitted().Header.Time.Time().Add(2 * maxTipAge)
+		r.applyRetirement(now)
+		r.syncer.Tick(now)
+		requests := mailbox.TakeAll()
+		require.NotEmpty(t, requests)
+		for _, request := range requests {
+			envelope, _, err := statesync.DecodeMessage(request.Topic, request.Payload)
+			require.NoError(t, err)
+			envelope.Kind = statesync.KindInventory
+			report := &statesync.InventoryReport{BlockInventory: *r.chain.GetInventory(), IsReceiverServed: isServed}
+			require.NoError(t, r.syncer.Handle(now, request.To, peer.TopicFeed, envelope.EncodeMessage(report)))
+		}
+		r.applyRetirement(now)
+		_, err = fileSystem.Stat(fileSystem.PathJoin("signer", keys.ConsensusKeyFile))
+		require.Equal(t, isServed, err == nil)
+		require.Equal(t, isServed, r.isErasurePending())
+	}
 }
 
 func TestMovingValidatorLacksNoKeyOnItsOldNode(t *testing.T) {
