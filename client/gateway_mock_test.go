@@ -44,6 +44,7 @@ type gatewayFault struct {
 	announcement        string                // Replaces the sequence number of the gateway list in each response.
 	replaysList         bool                  // Serves its gateway list whatever the client knows.
 	lacksRelay          bool                  // Ends the response to a single transfer after its debit.
+	hasLateCommittee    bool                  // Sends the peer committee with the credit of a single transfer, and not with its debit.
 	lacksKeys           bool                  // Refuses ListPaymentKeys with HISTORY_INCOMPLETE.
 	lacksOldBlocks      bool                  // Refuses a stale point with HISTORY_INCOMPLETE.
 	reportInterval      time.Duration         // If not 0, it separates the stall reports that a single request gets in a stall.

@@ -30,7 +30,7 @@ const (
 	maxRetryDelay       = 500 * time.Millisecond
 	// An overloaded gateway pays for each connection that it refuses, so those delays start higher and quadruple.
 	minOverloadDelay = 500 * time.Millisecond
-	maxOverloadDelay = 16 * time.Second
+	maxOverloadDelay = 5 * time.Second
 	maxDoublings     = 10
 	// The first probe replaces the first hedge that would repeat a gateway, within these bounds of its number.
 	minProbeHedge, maxProbeHedge = 3, 7
@@ -77,6 +77,7 @@ type singleTransfer struct {
 	failureCount  int
 	overloadCount int
 	hasFailed     bool // A gateway has failed or refused since the last tick of the search timer.
+	hasMoved      bool // A released request was repeated within maxMoveDelay.
 }
 
 // startSingle reports false if pending must join a batch instead, as in a client that has ever had concurrent transfers.
@@ -118,7 +119,8 @@ func (s *singleTransfer) awaitResult() Result {
 	defer timer.Stop()
 	searchTicker := time.NewTicker(lightclient.SearchDelay)
 	defer searchTicker.Stop()
-	var nextCheckAt time.Time // Of a hedge that the run queue of this process has postponed.
+	var nextCheckAt time.Time    // Of a hedge that the run queue of this process has postponed.
+	waitStartedAt := s.startedAt // Of the wait for the debit, and then of that for the credit.
 	for {
 		timer.Reset(max(time.Until(s.findNextStart()), time.Until(nextCheckAt)))
 		select {
@@ -133,9 +135,9 @@ func (s *singleTransfer) awaitResult() Result {
 			}
 		case <-searchTicker.C:
 			switch {
-			case s.overloadCount > 0 && time.Since(s.startedAt) < overloadSearchDelay, s.isExplainedByStall(time.Now()),
-				s.isHandshaking() && time.Since(s.startedAt) < maxSilenceAfterConnect:
-			case failover.MeasureLocalDelay(s.startedAt.Add(lightclient.SearchDelay)) > 0:
+			case s.overloadCount > 0 && time.Since(waitStartedAt) < overloadSearchDelay, s.isExplainedByStall(time.Now()),
+				s.isHandshaking() && time.Since(waitStartedAt) < maxSilenceAfterConnect:
+			case failover.MeasureLocalDelay(waitStartedAt.Add(lightclient.SearchDelay)) > 0:
 			case !s.isWaiting():
 				s.client.discovery.startSearch(searchOperatorCount)
 			case s.hasFailed:
@@ -150,8 +152,13 @@ func (s *singleTransfer) awaitResult() Result {
 		case <-s.watch.resumed:
 			s.startStandby(time.Now())
 		case event := <-s.events:
+			previousDebit := s.debit
 			if result, isLast := s.handleEvent(time.Now(), event); isLast {
 				return result
+			}
+			if s.debit != previousDebit {
+				waitStartedAt = time.Now()
+				searchTicker.Reset(lightclient.SearchDelay)
 			}
 		}
 	}
@@ -370,8 +377,9 @@ func (s *singleTransfer) recordFailure(now time.Time, attempt *singleAttempt, ca
 	attempt.gateway.streamErr.Store(&cause)
 	attempt.gateway.GetHealth().RecordFailure(now, cause)
 	// A saturated gateway closes a connection before its TLS handshake. In a stall, all waiting phones would retry a failed gateway.
+	// One that accepts no connection has no cost from that, and its failures must not delay the requests to the others.
 	refusal, isRefusal := errors.AsType[*RefusalError](cause)
-	if attempt.stage == stageHandshaking || now.Before(s.stall.expiresAt) ||
+	if attempt.stage == stageHandshaking || now.Before(s.stall.expiresAt) && attempt.stage >= s.sentStage ||
 		isRefusal && refusal.Code == api.RefusalCode_REFUSAL_CODE_OVERLOADED {
 		s.overloadCount = max(s.overloadCount, attempt.overloadCount+1) // Concurrent attempts count once.
 		if s.overloadCount == 1 {                                       // Another gateway may have capacity.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"io"
 	"slices"
 	"testing"
@@ -13,7 +14,7 @@ import (
 
 func TestConcurrentRefusedHandshakesRaiseTheDelayOnce(t *testing.T) {
 	pursued := &singleTransfer{}
-	for _, expected := range []time.Duration{0, minOverloadDelay, 4 * minOverloadDelay} {
+	for _, expected := range []time.Duration{0, minOverloadDelay, 4 * minOverloadDelay, 5 * time.Second, 5 * time.Second} {
 		attempt := &singleAttempt{gateway: &connection{}, stage: stageHandshaking, overloadCount: pursued.overloadCount}
 		for range 3 {
 			require.Equal(t, expected, pursued.recordFailure(time.Now(), attempt, errHandshakeRefused))
@@ -67,4 +68,15 @@ func TestStallProofEndsTheBackoffOfEarlierFailures(t *testing.T) {
 		pursued.handleFailure(now, attempt, io.ErrUnexpectedEOF)
 		require.Less(t, pursued.findNextStart().Sub(now), maxReconnectDelay)
 	}
+}
+
+func TestStoppedGatewaysDoNotRaiseTheOverloadDelayInAStall(t *testing.T) {
+	now := time.Now()
+	pursued := &singleTransfer{sentStage: stageWaiting, stall: stallState{expiresAt: now.Add(protocol.StallProofLifetime)}}
+	for range 10 {
+		stopped := &singleAttempt{gateway: &connection{}, stage: stageConnecting, overloadCount: pursued.overloadCount}
+		require.LessOrEqual(t, pursued.recordFailure(now, stopped, errors.New("connection refused")), maxRetryDelay)
+	}
+	overloaded := &singleAttempt{gateway: &connection{}, stage: stageHandshaking, overloadCount: pursued.overloadCount}
+	require.Zero(t, pursued.recordFailure(now, overloaded, errHandshakeRefused))
 }

@@ -103,11 +103,14 @@ func (g *mockGateway) serveTransfer(writer http.ResponseWriter, request *http.Re
 		return
 	}
 	debit := &proof.Receipts[0]
-	message.PeerCommittee, _ = g.shard.FetchPeerCommittee(ctx, debit.Counterparty.Shard)
+	credit := &single.Message{}
+	if message.PeerCommittee, _ = g.shard.FetchPeerCommittee(ctx, debit.Counterparty.Shard); g.getFault().hasLateCommittee {
+		message.PeerCommittee, credit.PeerCommittee = nil, message.PeerCommittee
+	}
 	_ = single.WriteMessage(writer, message)
 	_ = http.NewResponseController(writer).Flush()
 	if !g.getFault().lacksRelay {
-		g.network.shards[debit.Counterparty.Shard].gateways[0].writeCredit(ctx, writer, debit.TransactionID, func() {})
+		g.network.shards[debit.Counterparty.Shard].gateways[0].writeCredit(ctx, writer, credit, debit.TransactionID, func() {})
 	}
 }
 
@@ -131,12 +134,11 @@ func (g *mockGateway) serveWatch(writer http.ResponseWriter, request *http.Reque
 func (g *mockGateway) serveCredits(writer http.ResponseWriter, request *http.Request) {
 	if content := (&single.CreditsRequest{}); decodeBody(request, content) {
 		waitCtx, stopReports := g.startStallReports(writer, request)
-		g.writeCredit(waitCtx, writer, content.Queries[0].TransactionID, stopReports)
+		g.writeCredit(waitCtx, writer, &single.Message{}, content.Queries[0].TransactionID, stopReports)
 	}
 }
 
-func (g *mockGateway) writeCredit(ctx context.Context, writer io.Writer, id protocol.Hash, stopReports func()) {
-	message := &single.Message{}
+func (g *mockGateway) writeCredit(ctx context.Context, writer io.Writer, message *single.Message, id protocol.Hash, stopReports func()) {
 	findCredit := func(uint32) (receiptLocation, *api.Refusal) { return g.shard.byID[id], nil }
 	err := g.streamResults(ctx, 1, storeResponse(ctx, message), findCredit)
 	if stopReports(); err == nil && ctx.Err() == nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
+	"github.com/nalora/nalora/lightclient"
 )
 
 func TestPhoneInABacklogRarelyHedgesAfterItsProofHasExpired(t *testing.T) {
@@ -74,4 +75,28 @@ func TestStoredFeeOfAnOverdueEpochIsTheLimitIfItsReadOutlastsTheStall(t *testing
 		time.AfterFunc(21*time.Second, func() { n.shards[0].setFaults(nil) })
 		wallet.settlePayment(0)
 	})
+}
+
+func TestPeerCommitteeThatArrivesWithTheCreditSparesTheRequestsToTheDestination(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{EpochDuration: time.Minute}, func(t *testing.T, n *mockNetwork) {
+		time.Sleep(3*time.Minute + 30*time.Second)
+		wallet := n.newPhone()
+		wallet.settlePayment(0) // It catches up with its own shard only.
+		n.shards[0].setFaults(&gatewayFault{hasLateCommittee: true})
+		_, cost := wallet.settlePayment(1)
+		require.Equal(t, []int64{1, 1}, []int64{cost.dialCount, cost.requestCount})
+	})
+}
+
+func TestConnectionForTheCreditStartsNoSearchAfterAStall(t *testing.T) {
+	for offset := time.Duration(0); offset < lightclient.SearchDelay; offset += 500 * time.Millisecond {
+		runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+			wallet.link.Delay = 300 * time.Millisecond
+			n.shards[0].setFaults(&gatewayFault{reportInterval: single.StallReportInterval, lacksRelay: true})
+			n.shards[0].stallFor(30*time.Second + offset)
+			previousCount := n.countListRequests()
+			wallet.settlePayment(1)
+			require.Equal(t, previousCount, n.countListRequests())
+		})
+	}
 }

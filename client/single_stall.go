@@ -10,6 +10,8 @@ import (
 const (
 	// A released request is repeated after one to two times stallRetryDelay, and a held one is hedged at those intervals.
 	stallRetryDelay = 7 * time.Second
+	// maxMoveDelay replaces that delay for the first release without an open watch, because another gateway may have capacity.
+	maxMoveDelay = 2 * time.Second
 	// maxReconnectDelay spreads the requests of the thousands of phones whose held requests fail together.
 	maxReconnectDelay = 5 * time.Second
 	// maxWitnessDelay bounds a single.Resumption's delay. It exceeds that of a full one-core gateway.
@@ -70,6 +72,10 @@ func (s *stallState) shortenPostponement(now time.Time, ended *singleAttempt, ca
 func (s *singleTransfer) recordRelease(now time.Time, attempt *singleAttempt) {
 	s.closeAttempt(attempt)
 	s.stall.shortenPostponement(now, attempt, errReleased)
+	if attempt == s.stall.heldAttempt && !s.hasMoved && !s.watch.isOpen() {
+		s.hasMoved = true
+		s.stall.postponedUntil = now.Add(min(rand.N(maxMoveDelay), s.stall.expiresAt.Sub(now)))
+	}
 	if attempt == s.newest {
 		s.retryAt = attempt.hedgeAt
 		s.hedgeCount++

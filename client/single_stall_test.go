@@ -307,6 +307,6 @@ func TestPhoneRarelyRetriesFailingGatewaysInAProvenStall(t *testing.T) {
 		time.AfterFunc(2*time.Second, func() { n.shards[0].setFaults(&gatewayFault{submitBody: []byte("no response")}) })
 		time.AfterFunc(stall, func() { n.shards[0].setFaults(nil) })
 		_, cost := wallet.settlePayment(0)
-		require.LessOrEqual(t, cost.requestCount, int64(1+5+1)) // The failures are at the earliest at about 8, 8, 8.5, 10.5 and 18.5 s.
+		require.LessOrEqual(t, cost.requestCount, int64(1+5+1)) // The failures are at the earliest at about 8, 8, 8.5, 10.5 and 15.5 s.
 	})
 }

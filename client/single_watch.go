@@ -23,13 +23,23 @@ type stallWatch struct {
 	gateway *connection
 	count   int
 	cancel  context.CancelFunc
-	resumed chan struct{}  // Closed when gateway reports the end, and nil once that is handled.
-	standby *singleAttempt // The attempt that followed the report.
+	done    <-chan struct{} // Closed when the watch has ended.
+	resumed chan struct{}   // Closed when gateway reports the end, and nil once that is handled.
+	standby *singleAttempt  // The attempt that followed the report.
 }
 
 func (w *stallWatch) stopRequest() {
 	if w.cancel != nil {
 		w.cancel()
+	}
+}
+
+func (w *stallWatch) isOpen() bool {
+	select {
+	case <-w.done:
+		return false
+	default:
+		return w.done != nil
 	}
 }
 
@@ -49,8 +59,9 @@ func (s *singleTransfer) updateWatch(prover *connection, height uint64) {
 	s.watch.stopRequest()
 	ctx, cancel := context.WithCancel(s.ctx)
 	resumed := make(chan struct{})
-	s.watch = stallWatch{gateway: watched, count: s.watch.count + 1, cancel: cancel, resumed: resumed}
+	s.watch = stallWatch{gateway: watched, count: s.watch.count + 1, cancel: cancel, done: ctx.Done(), resumed: resumed}
 	s.client.workers.Go(func() {
+		defer cancel()
 		if watched.awaitResumption(ctx, height) {
 			close(resumed)
 		}

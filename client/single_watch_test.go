@@ -84,3 +84,27 @@ func TestFullGatewaysGetAtMostTwoWatchesFromAPhone(t *testing.T) {
 		require.EqualValues(t, 2, n.shards[0].countWatches())
 	})
 }
+
+func TestReleasedPhoneWithoutAWatchMovesToAGatewayWithCapacity(t *testing.T) {
+	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+		const stall = 4 * time.Second
+		fault := releasesRequests
+		fault.refusesWatches = true
+		n.shards[0].setFaults(&fault)
+		n.shards[0].stallFor(stall)
+		n.shards[0].keepFaultOfHolder()
+		_, cost := wallet.settlePayment(0)
+		require.Less(t, cost.duration, stall+time.Second)
+	})
+}
+
+func TestPhoneMovesEarlyOnlyOnceIfAllGatewaysAreFull(t *testing.T) {
+	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+		fault := releasesRequests
+		fault.refusesWatches = true
+		n.shards[0].setFaults(&fault)
+		n.shards[0].stallFor(8 * time.Second)
+		_, cost := wallet.settlePayment(0)
+		require.EqualValues(t, 1+1+1, cost.requestCount) // The second release is followed by at least 7 s.
+	})
+}

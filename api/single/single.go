@@ -127,7 +127,8 @@ type Message struct {
 	Index uint64 // In CreditsRequest.Queries, or else 0.
 	// Receipt is the encoding of a protocol.ReceiptProof of one receipt, so it discloses no other client's transfer.
 	Receipt []byte
-	// PeerCommittee accompanies a cross-shard debit if its shard records a later epoch than TransferRequest.DestinationEpoch.
+	// PeerCommittee accompanies a cross-shard debit if its shard records a later epoch than TransferRequest.DestinationEpoch,
+	// and the credit if that shard has recorded a still later one since the debit.
 	PeerCommittee *protocol.PeerCommitteeProof
 	Refusal       *Refusal
 	// Tariff accompanies a refusal that the current fee or block time explains.

@@ -43,7 +43,34 @@ Every other promise held, and all 609,359 transfers settled. **The backlog ended
 by 20 s. Since 8fe9febe it is measured again each second. The 10 s more for late witnesses are another possible cause. The scenario was not run on 8fe9febe.
 On six cores of a busy machine, its last result came after 28 s and 16 s, so those runs vary widely.
 
-**What remains.** The scenario does not pass. The gaps of 3.3 to 6.9 s with 400 validators on separate machines were not run again. In the untraced pair, 69 and 151 payments ended as refused. Their cause was not recorded;
+## The tail of 25 to 28 s
+
+Three runs of 3628e0f had 2,102, 6 and 9 violations, and a few phones waited 25 to 28 s after the stall. Three of df4fcc2a on the same day had 3,380, none (undecided) and 2, with waits of about 16 s.
+
+A temporary build logged each phone's requests in a quarter-size copy on six cores: one-core gateways with a quarter of the limits on connections, held requests and watches, and 3,600 to 6,000 waiting phones.
+The earlier copy had kept the full limits, so none of its gateways was ever full. The full size was not traced.
+
+While two gateways are down, all phones move to the third. With 3,600 phones it held them all, and the last result came after 10.4 s, which is its last turn. With more, the slow phones had these causes:
+
+| Cause | Fix |
+| --- | --- |
+| Since c1dbce5f, up to 4,096 watches stayed open for 12 s while the held requests grew to 14,336. Together they exceed the 16,384 connections, so the gateway closed new ones. A refused watch also kept its connection for 15 s. | A watch ends within 1 s of the gateway's 7,168th held request, and its refusal closes the connection. |
+| Each closed connection, and in a stall each failed dial to a stopped gateway, quadrupled the phone's delay. The slowest phones waited 0.6, 2, 9 and 19 s, the last mostly beside idle gateways. | A failed dial does not raise that delay, and its bound is 5 s instead of 16 s. |
+| A released phone waited 7 to 14 s, although a restarted gateway had capacity. Its watches had ended with the stopped gateways. | Without an open watch, it asks the next gateway within 2 s, once. |
+| The search timer counted from the start of the transfer, so a phone that connected for its credit also opened four connections for the gateway list. | The timer restarts at the debit. |
+| The first blocks after the stall record an old epoch of the destination. The phone could not verify the relayed credit, and opened three more connections. | The credit brings the newer document. |
+
+The copy's figures depend on the load of its host, which varied, so they do not compare the builds. A bound of 8 s still left a tail of two such delays.
+
+**Cost.** While all gateways are overloaded, a phone makes up to three times as many attempts. While all are stopped, it dials twice a second in a proven stall too.
+
+**Tests.** `TestOpenWatchYieldsItsConnectionToHeldRequests`, `TestStoppedGatewaysDoNotRaiseTheOverloadDelayInAStall`, `TestConcurrentRefusedHandshakesRaiseTheDelayOnce`, `TestReleasedPhoneWithoutAWatchMovesToAGatewayWithCapacity`,
+`TestPhoneMovesEarlyOnlyOnceIfAllGatewaysAreFull`, `TestConnectionForTheCreditStartsNoSearchAfterAStall`, `TestCreditBringsThePeerCommitteeOnlyIfItHasChangedSinceTheDebit` and
+`TestPeerCommitteeThatArrivesWithTheCreditSparesTheRequestsToTheDestination`. Each fails without its fix.
+
+## What remains
+
+The scenario does not pass. The gaps of 3.3 to 6.9 s with 400 validators on separate machines were not run again. In the untraced pair, 69 and 151 payments ended as refused. Their cause was not recorded;
 the traces had refusals for the fee limit. The two runs of 8fe9febe had none.
 
 **Tests.** Those of LIV-1, `TestReceiptOutlastsWitnessesThatAreSlowerThanTheirTimeout`, `TestRunQueueOfTheProcessPostponesAHedge`, `TestStallProofEndsTheBackoffOfEarlierFailures` and

@@ -134,17 +134,24 @@ func (s *Service) serveTransfer(
 		return single.WriteMessage(writer, &message)
 	}
 	// The view of the receipt's own header spares the client a second certificate check.
-	views := s.config.Follower.ListViews(proof.Header.Certified.Header.Height - 1)
-	if destination := debit.Counterparty.Shard; views[0].Version.PeerDocuments[destination].Epoch > request.DestinationEpoch {
-		message.PeerCommittee = provePeerCommittee(views[0], destination)
+	debitView, destination := s.config.Follower.ListViews(proof.Header.Certified.Header.Height - 1)[0], debit.Counterparty.Shard
+	debitEpoch := debitView.Version.PeerDocuments[destination].Epoch
+	if debitEpoch > request.DestinationEpoch {
+		message.PeerCommittee = provePeerCommittee(debitView, destination)
 	}
 	if err := errors.Join(single.WriteMessage(writer, &message), http.NewResponseController(writer).Flush()); err != nil {
 		return err
 	}
-	if credit, err := s.config.FetchCredit(ctx, debit); err == nil { // Without it the client asks the destination.
-		return single.WriteMessage(writer, &single.Message{Receipt: credit})
+	credit, err := s.config.FetchCredit(ctx, debit)
+	if err != nil {
+		return nil //nolint:nilerr // The client then asks the destination.
 	}
-	return nil
+	message = single.Message{Receipt: credit}
+	// The first blocks after a stall still record the destination's epoch from before it.
+	if view := s.config.Follower.GetView(); view.Version.PeerDocuments[destination].Epoch > max(debitEpoch, request.DestinationEpoch) {
+		message.PeerCommittee = provePeerCommittee(view, destination)
+	}
+	return single.WriteMessage(writer, &message)
 }
 
 // proveExplainingTariff returns the current fee and block time if they are the cause of refusal, or else nil.

@@ -17,8 +17,10 @@ import (
 const (
 	// maxWatches bounds the open requests to single.WatchPath.
 	maxWatches = 4096
-	// A watch is refused beside maxHeldBesideWatches held requests, so the held ones can reach maxHeldRequests.
+	// A watch is refused beside maxHeldBesideWatches held requests, so the held ones can reach maxHeldRequests. An open watch checks
+	// that each watchCheckInterval, because the requests of a failed gateway arrive within a few seconds.
 	maxHeldBesideWatches = maxHeldRequests / 2
+	watchCheckInterval   = time.Second
 	// minWatchDelay is the time after a stall's first block in which a gateway without a backlog delivers a held result.
 	minWatchDelay = time.Second
 	// resultSpacing replaces witnessSpacing if the epoch has not closed.
@@ -40,25 +42,34 @@ func (s *Service) serveWatch(writer http.ResponseWriter, request *http.Request) 
 	// Anyone can name a height that never comes, so only a shard that makes no blocks is watched.
 	initial := s.config.Follower.GetView()
 	isRunning := initial.Tip.Header.Height <= height && time.Since(initial.ArrivedAt) < maxBlockInterval
-	if !isRunning && s.heldRequests.GetUsage() < maxHeldBesideWatches && lease.Resize(1) {
-		if hasResumed := s.awaitResumption(ctx, initial, height); ctx.Err() == nil {
+	if !isRunning && s.hasWatchCapacity() && lease.Resize(1) {
+		if hasResumed := s.awaitResumption(ctx, initial, height); ctx.Err() == nil && (hasResumed || s.hasWatchCapacity()) {
 			if !hasResumed {
 				writer.WriteHeader(http.StatusNoContent)
 			}
 			return
 		}
 	}
+	if request.ProtoMajor == 1 { // The idle connection would still count against the gateway's limit.
+		writer.Header().Set("Connection", "close")
+	}
 	s.WriteRefusal(writer, request, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_OVERLOADED,
 		"the gateway sees no stall at height %d, or holds too many requests", height))
 }
 
-// awaitResumption reports whether a block follows height within single.StallReportInterval. It then returns only once this gateway
-// would have served its backlog. That estimates the backlog of the client's own gateway, which hedges would lengthen.
+func (s *Service) hasWatchCapacity() bool { return s.heldRequests.GetUsage() < maxHeldBesideWatches }
+
+// awaitResumption reports whether a block follows height within single.StallReportInterval, and while hasWatchCapacity. It then returns
+// only once this gateway would have served its backlog. That estimates the backlog of the client's gateway, which hedges would lengthen.
 func (s *Service) awaitResumption(ctx context.Context, initial *follower.View, height uint64) bool {
 	timeout := s.singleTimers.getChannel(time.Now().Add(single.StallReportInterval))
 	for view := initial; view.Tip.Header.Height <= height; view = s.config.Follower.GetView() {
 		select {
 		case <-view.Replaced():
+		case <-s.singleTimers.getChannel(time.Now().Add(watchCheckInterval)):
+			if !s.hasWatchCapacity() {
+				return false
+			}
 		case <-timeout:
 			return false
 		case <-ctx.Done():

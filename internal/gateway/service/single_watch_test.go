@@ -1,8 +1,14 @@
 package service
 
 import (
+	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,7 +27,8 @@ func (f *fixture) sendWatch(t *testing.T, height any) (statusCode int) {
 	if !assert.NoError(t, err) {
 		return 0
 	}
-	assert.NoError(t, response.Body.Close())
+	_, err = io.Copy(io.Discard, response.Body)
+	assert.NoError(t, errors.Join(err, response.Body.Close()))
 	return response.StatusCode
 }
 
@@ -49,4 +56,27 @@ func TestWatchEndsAfterTheNextBlockAndTheBacklog(t *testing.T) {
 	require.Equal(t, http.StatusOK, f.sendWatch(t, height), "a watch can arrive after the stall")
 	f.commitBatches(0)
 	require.Equal(t, http.StatusTooManyRequests, f.sendWatch(t, height+1000), "the shard is running")
+}
+
+func TestOpenWatchYieldsItsConnectionToHeldRequests(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	roots := f.httpClient.Transport.(*http.Transport).TLSClientConfig.RootCAs
+	var dialCount atomic.Int64
+	f.httpClient = &http.Client{Transport: &http.Transport{
+		TLSClientConfig: &tls.Config{RootCAs: roots},
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			dialCount.Add(1)
+			return new(net.Dialer).DialContext(ctx, network, address)
+		},
+	}}
+	time.Sleep(maxBlockInterval)
+	statusCodes, sentAt := make(chan int), time.Now()
+	go func() { statusCodes <- f.sendWatch(t, f.appliedHeight) }()
+	require.Eventually(t, func() bool { return f.service.watches.GetUsage() == 1 }, 10*time.Second, time.Millisecond)
+	f.service.heldRequests.NewLease(fairshare.Source{}, func() {}).Resize(maxHeldBesideWatches)
+	require.Equal(t, http.StatusTooManyRequests, <-statusCodes)
+	require.Less(t, time.Since(sentAt), single.StallReportInterval)
+	f.sendWatch(t, f.appliedHeight)
+	require.EqualValues(t, 2, dialCount.Load(), "the gateway closes the connection of a refused watch")
 }
