@@ -130,6 +130,10 @@ func newProposeGatewaysCommand() *cobra.Command {
 			list.RetiredURLs = listOtherURLs(previous.Gateways, list.Gateways)
 		}
 		if flags.Changed("union-key") {
+			// Only the shards that the resolution has reached would refuse such a list, and the others could never leave it.
+			if previous != nil && !gatewaylist.ContainsSameElements(previous.Gateways, list.Gateways) {
+				return errors.New("a list with --union-key must change no gateway of --previous; change the gateways in the next list")
+			}
 			list.Current.Decision.NextUnion = &nextUnion
 		}
 		union, err := list.VerifyProposal(network.Genesis, network.ID)

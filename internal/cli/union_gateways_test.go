@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -27,6 +28,11 @@ func TestWalletFollowsTheUnionsGatewayLists(t *testing.T) {
 	}
 
 	nextKey := s.runJSON("union", "new-key", "next")["public_key"].(string)
+	renamed := client.NetworkFile{Genesis: genesisPath, Gateways: slices.Clone(network.Gateways)}
+	renamed.Gateways[0].Operator = "renamed"
+	require.NoError(t, configfile.EncodeFile(s.joinPath("renamed.toml"), renamed))
+	s.requireFailure("must change no gateway", "union", "propose-gateways", "2.json", "--network", "renamed.toml",
+		"--previous", "net/gateways.json", "--union-key", nextKey, "--union-threshold=1")
 	s.runCommand("union", "propose-gateways", "2.json", "--previous", "net/gateways.json", "--union-key", nextKey, "--union-threshold=1")
 	unapproved, err := os.ReadFile(s.joinPath("2.json"))
 	require.NoError(t, err)

@@ -17,7 +17,9 @@ func TestBlocksExpireWithoutANewBlock(t *testing.T) {
 	node.AdvanceToTip()
 	for _, height := range []uint64{1, 3, 6} {
 		for range 2 {
-			node.ExpireBlocks(node.Now, reference.Results[height].Block.Header.Time.Add(retention)+1)
+			shardTime := reference.Results[height].Block.Header.Time.Add(retention) + 1
+			node.Now = shardTime.Time()
+			node.ExpireBlocks(node.Now, shardTime)
 			node.RunJobs()
 		}
 		node = node.LosePower()
@@ -25,4 +27,17 @@ func TestBlocksExpireWithoutANewBlock(t *testing.T) {
 		node.AdvanceToTip()
 	}
 	node.RequireHistory()
+}
+
+func TestFutureBlockTimeExpiresNothing(t *testing.T) {
+	const retention = time.Hour
+	reference := buildReference(t, 2, 200)
+	for _, isClockReached := range []bool{false, true} {
+		node := chaintest.NewNode(t, reference, chain.Config{Limits: smallLimits, Retention: retention})
+		if !isClockReached {
+			node.Now = node.Config.Genesis.Time.Time().Add(retention)
+		}
+		node.AdvanceToTip()
+		require.Equal(t, isClockReached, node.GetFirstHeight() > 1)
+	}
 }

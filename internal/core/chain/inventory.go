@@ -71,5 +71,5 @@ func (c *Chain) HaveBlocksExpired(now time.Time, endHeight uint64) bool {
 		return false
 	}
 	newest, err := c.ReadHeader(min(c.FindStoredHeight(endHeight-1), c.GetCommitted().Header.Height))
-	return err == nil && c.isExpired(newest, &protocol.Header{Time: protocol.NewTimestamp(now)})
+	return err == nil && newest.Time.Add(c.config.Retention) < protocol.NewTimestamp(now)
 }

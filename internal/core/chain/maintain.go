@@ -30,6 +30,7 @@ type maintenance struct {
 	flushAt                                                            time.Time
 	evictedEnd                                                         store.Position // The block log below it has left the page cache.
 	checkpointSchedule
+	expiryClock expiryClock
 	dueRevision uint64 // The manifest revision that must be saved.
 	nextID      uint64
 	// reservations protects, for each ID, its checkpoint directory and the outbox log from a position on.
@@ -62,6 +63,7 @@ func (c *Chain) Tick(now time.Time) time.Time {
 
 // Maintain starts the background jobs that are due. The chain calls it after each finalization and each job.
 func (c *Chain) Maintain(now time.Time) {
+	c.advanceExpiryClock(now)
 	c.startFlush(now)
 	c.startEviction(now)
 	c.limitResidents()

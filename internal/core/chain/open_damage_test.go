@@ -2,9 +2,13 @@ package chain_test
 
 import (
 	"bytes"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/chain"
@@ -39,4 +43,27 @@ func TestOpenSurvivesDamageDuringTheReplay(t *testing.T) {
 	require.Less(t, node.GetHeight(), uint64(damagedHeight))
 	node.AdvanceToTip()
 	node.RequireHistory()
+}
+
+func TestManifestDamageEndsWithTheReadErrors(t *testing.T) {
+	node := chaintest.NewNode(t, buildReference(t, 2, 200), chain.Config{Limits: smallLimits})
+	node.AdvanceToTip()
+	require.NoError(t, node.Close())
+	isFailing := false
+	node.Config.FS = errorfs.Wrap(node.Disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing && operation.Kind == errorfs.OpFileReadAt && strings.Contains(operation.Path, "manifest/") {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	var err error
+	node.Chain, err = chain.Open(node.Config)
+	require.NoError(t, err)
+	for _, isFailing = range []bool{true, false} {
+		for range 100 {
+			node.Now = node.Now.Add(time.Second)
+			node.RunJobs()
+		}
+		require.Equal(t, isFailing, node.GetHealth().DamagedRecords > 0)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"github.com/nalora/nalora/internal/storage/store"
@@ -22,8 +23,26 @@ type retentionBoundary struct {
 // HasRetention reports whether blocks expire.
 func (c *Chain) HasRetention() bool { return c.config.Retention > 0 }
 
+// expiryClock bounds the time as of which blocks expire, because block time follows a quorum's clocks, however wrong they are.
+type expiryClock struct {
+	startedAt time.Time          // With its monotonic reading.
+	startTime protocol.Timestamp // No earlier than the tip at startedAt, because a clock can be slow at boot.
+	limit     atomic.Pointer[protocol.Timestamp]
+}
+
+// advanceExpiryClock follows the local clock, but not its forward steps: those can have the same cause as the quorum's.
+func (c *Chain) advanceExpiryClock(now time.Time) {
+	clock, localTime := &c.maintenance.expiryClock, protocol.NewTimestamp(now)
+	if clock.startedAt.IsZero() {
+		clock.startedAt, clock.startTime = now, max(localTime, c.GetCommitted().Header.Time)
+	}
+	clock.limit.Store(new(min(localTime, clock.startTime.Add(now.Sub(clock.startedAt)))))
+}
+
+// isExpired is safe off the loop.
 func (c *Chain) isExpired(header, newest *protocol.Header) bool {
-	return c.config.Retention > 0 && header.Time.Add(c.config.Retention) < newest.Time
+	limit := c.maintenance.expiryClock.limit.Load()
+	return c.config.Retention > 0 && limit != nil && header.Time.Add(c.config.Retention) < min(newest.Time, *limit)
 }
 
 // findRetentionBoundary returns the newest stored block that has expired at newest. That block stays,
@@ -86,6 +105,7 @@ func (c *Chain) ExpireBlocks(now time.Time, shardTime protocol.Timestamp) {
 		return
 	}
 	var boundary retentionBoundary
+	c.advanceExpiryClock(now)
 	newest.Time = max(newest.Time, shardTime)
 	c.runTask(&m.release, "find the oldest block to keep", func() (err error) {
 		boundary, err = c.findRetentionBoundary(&newest)

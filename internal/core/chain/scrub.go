@@ -44,6 +44,9 @@ func (c *Chain) startScrub(now time.Time) {
 	if isNewPass {
 		committed := c.GetCommitted()
 		s.remaining = c.listStoredRecords()
+		c.damage.updateState(func(next *damageState) { // No peer has a copy of a manifest, so only this repeats a failed repair.
+			next.unexamined = next.addDamaged(next.unexamined, store.Range{Begin: uint64(kindManifest), End: uint64(kindCheckpoint)})
+		})
 		s.firstBlock = kindBlock + RecordID(binary.BigEndian.Uint64(committed.Hash[:])%(committed.Header.Height+1))
 	}
 	c.runTask(&s.task, "scrub the data directory", func() error {

@@ -28,7 +28,7 @@ type backfill struct {
 	// offers holds the peers that have claimed or delivered blocks of a gap, oldest first. They need not be sources.
 	offers           []peer.ID
 	failedRoundCount int
-	// isFailing means that the source asked first has not delivered.
+	// isFailing means that the source asked first has not delivered, or that there is none.
 	isFailing bool
 }
 
@@ -59,6 +59,7 @@ func (s *Syncer) tickBackfill(now time.Time) time.Time {
 			sources = append(sources, source)
 		}
 	}
+	b.isFailing = b.isFailing || len(sources) == 0 // The only member of a committee depends on its followers' offers.
 	var preferred peer.ID
 	if index := slices.IndexFunc(b.offers, func(id peer.ID) bool { return !b.IsIgnored(now, id) }); index >= 0 {
 		preferred = b.offers[index]

@@ -98,6 +98,17 @@ func TestMembersBackfillFromTheirFollower(t *testing.T) {
 	}
 }
 
+func TestOnlyMemberBackfillsFromItsFollower(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	follower := c.replaceSources(1)
+	member := c.sources[0]
+	member.backfill.isFailing, member.config.ListSources = false, func() []peer.ID { return nil }
+	follower.SetFollowing(true)
+	c.filterMessage = nil
+	c.runUntil(time.Minute, member.IsHistoryComplete)
+	member.RequireHistory()
+}
+
 // completeArchive has released every height, so a node backfills only the header hashes of a gap.
 type completeArchive struct{ chain.Archive }
 

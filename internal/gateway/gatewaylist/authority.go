@@ -17,17 +17,17 @@ func (h *Holder) checkAuthority(list *protocol.GatewayList) error {
 	}
 	current := h.config.GetUnion()
 	isCurrent := func(union *protocol.Union) bool {
-		return union != nil && union.Threshold == current.Threshold && containsSameElements(union.Keys, current.Keys)
+		return union != nil && union.Threshold == current.Threshold && ContainsSameElements(union.Keys, current.Keys)
 	}
 	namesCurrent := func(change protocol.ApprovedDecision) bool { return isCurrent(change.Decision.NextUnion) }
 	if isCurrent(&h.config.Network.Genesis.Union) || slices.ContainsFunc(list.UnionChanges, namesCurrent) ||
-		(namesCurrent(list.Current) && containsSameElements(list.Gateways, h.listGateways())) {
+		(namesCurrent(list.Current) && ContainsSameElements(list.Gateways, h.listGateways())) {
 		return nil
 	}
 	return errRetiredUnion
 }
 
-// containsSameElements compares two slices without repeated elements.
-func containsSameElements[T comparable](first, second []T) bool {
+// ContainsSameElements compares two slices without repeated elements.
+func ContainsSameElements[T comparable](first, second []T) bool {
 	return len(first) == len(second) && !slices.ContainsFunc(first, func(element T) bool { return !slices.Contains(second, element) })
 }

@@ -131,9 +131,12 @@ func (o receiptObject) findOrExclude(answers []query) (*Entry, error) {
 		} else if last != nil && next.isMatch(last.Receipt) {
 			return last, o.verifyEntry(last)
 		}
+		isVerified, err := o.verifyBucket(index, next.hash.getBucket(), records)
+		if err != nil {
+			return nil, err
+		}
 		// The only record with the hash belongs to the verified entry that has it. With two, a copy could supply one entry twice.
-		isProved = isProved && (recordCount == 0 || (recordCount == 1 && last != nil)) &&
-			o.isBucketVerified(index, next.hash.getBucket(), records)
+		isProved = isProved && isVerified && (recordCount == 0 || (recordCount == 1 && last != nil))
 		if isProved && last != nil {
 			if err := o.verifyEntry(last); err != nil {
 				return nil, err

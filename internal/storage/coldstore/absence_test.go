@@ -88,6 +88,28 @@ func TestAlteredCopyHidesNothingWhileTheOtherFails(t *testing.T) {
 	}
 }
 
+func TestIndexThatContradictsItsDigestInEveryCopyIsRecomputed(t *testing.T) {
+	f, first, second := newDirectoryFixture(t)
+	f.requireRelease()
+	f.archiver.saveVerifiedGroups()
+	for _, store := range []*faultyStore{first, second} {
+		f.alterObject(store, f.archive.receipts.getName(firstSegment), func(frames [][]byte) {
+			clear(frames[firstBucketFrame:firstTreeFrame])
+		})
+	}
+	f.restartNode()
+	f.requireRelease()
+	id := f.Reference.Results[1].Receipts[0].TransactionID
+	_, err := f.findByID(id)
+	require.Error(t, err)
+	require.Error(t, f.runArchiver())
+	f.Now = f.Now.Add(holeDelay)
+	f.requireRelease()
+	entry, err := f.findByID(id)
+	require.NoError(t, err)
+	require.NotNil(t, entry)
+}
+
 func TestNewGatewayProvesAMissFromTheOnlyWorkingCopy(t *testing.T) {
 	f, _, second := newDirectoryFixture(t)
 	f.requireRelease()

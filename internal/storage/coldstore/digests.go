@@ -76,14 +76,20 @@ func (a *Archive) readDigest(group []segment, position int) (stored indexDigest,
 	return stored, err == nil
 }
 
-// isBucketVerified reports whether records is the content that this node has verified for a bucket of the segment at index.
-func (r *Reader) isBucketVerified(index, bucket int, records []byte) bool {
-	if digests, isKnown := r.archive.digests.segments.Peek(r.segments[index]); isKnown {
-		return digests[bucket] == computeDigest(records)
+// verifyBucket fails if records differs from what this node has verified for a bucket of the segment at index.
+func (r *Reader) verifyBucket(index, bucket int, records []byte) (isVerified bool, _ error) {
+	var expected indexDigest
+	digests, isKnown := r.archive.digests.segments.Peek(r.segments[index])
+	if isKnown {
+		expected = digests[bucket]
+	} else {
+		position := index%r.archive.config.GroupSegments*bucketCount + bucket
+		expected, isKnown = r.archive.readDigest(r.archive.findGroup(r.segments, index), position)
 	}
-	position := index%r.archive.config.GroupSegments*bucketCount + bucket
-	expected, isKnown := r.archive.readDigest(r.archive.findGroup(r.segments, index), position)
-	return isKnown && expected == computeDigest(records)
+	if isKnown && expected != computeDigest(records) {
+		return false, fmt.Errorf("%w: bucket %d does not match its digest", errInvalid, bucket)
+	}
+	return isKnown, nil
 }
 
 // verifySummaryPack fails if frames differ from what this node has computed for a pack of the summary of group.

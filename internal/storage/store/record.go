@@ -121,8 +121,16 @@ func (e extent) findMarkerAfter(position Position) (Position, error) {
 	return e.end, nil
 }
 
-// hasBadSector reports whether the device fails a read from position on.
-func (e extent) hasBadSector(position Position) bool {
-	_, err := io.Copy(io.Discard, io.NewSectionReader(e.reader, int64(position-e.begin), int64(e.end-min(position, e.end))))
-	return IsUnreadable(err)
+// failureRecorder remembers which reads the device has failed, because a second read of the same bytes can succeed.
+type failureRecorder struct {
+	io.ReaderAt
+	failedEnd int64 // The highest end offset of a failed read.
+}
+
+func (r *failureRecorder) ReadAt(buffer []byte, offset int64) (int, error) {
+	byteCount, err := r.ReaderAt.ReadAt(buffer, offset)
+	if IsUnreadable(err) && !errors.Is(err, io.EOF) {
+		r.failedEnd = max(r.failedEnd, offset+int64(len(buffer)))
+	}
+	return byteCount, err
 }

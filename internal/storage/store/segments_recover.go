@@ -96,12 +96,14 @@ func (s *Segments) recoverNewest(segment extent, visitor Visitor) error {
 	s.open.begin = segment.end // Read takes it as the end of the newest segment.
 	s.recovered.begin = start
 	visitor.visitMarker = func(position Position) { s.recovered.begin = position }
+	reads := &failureRecorder{ReaderAt: segment.reader}
+	segment.reader = reads
 	end, err := segment.scanRecords(start, segment.end, true, visitor)
 	if err != nil {
 		return err
 	}
 	s.open.begin = end
-	if segment.hasBadSector(end) { // It may hide a marker, so the tail does not count as torn.
+	if reads.failedEnd > int64(end-segment.begin) { // A failed read may hide a marker, so the tail does not count as torn.
 		if err := visitor.reportDamage(end, segment.end); err != nil {
 			return err
 		}
@@ -109,6 +111,9 @@ func (s *Segments) recoverNewest(segment extent, visitor Visitor) error {
 	s.needsSegment = end != segment.end || end-segment.begin >= s.segmentBytes
 	if end > s.recovered.begin {
 		s.recovered.data, err = segment.readBytes(s.recovered.begin, end-s.recovered.begin)
+	}
+	if errors.Is(err, errInvalidRecord) {
+		return fmt.Errorf("%w: %s fails a read at position %d", ErrDamaged, s.directory, s.recovered.begin)
 	}
 	return err
 }

@@ -65,6 +65,33 @@ func TestLogWithAnUnreadableSegmentIsDamaged(t *testing.T) {
 	require.ErrorIs(t, err, store.ErrDamaged, "a bad sector is no torn write")
 }
 
+func TestTransientReadErrorsNeverShortenALog(t *testing.T) {
+	disk, expected := storetest.NewDisk(), [][]byte{{1}, {2}, {3}}
+	log, _, err := store.OpenLog(disk, sourcePath)
+	require.NoError(t, err)
+	require.NoError(t, log.Rewrite(expected[:1]))
+	for _, record := range expected[1:] {
+		require.NoError(t, errors.Join(log.Append(record), log.Sync()))
+	}
+	for firstRead := range 20 {
+		for errorCount := 1; errorCount <= 4; errorCount++ {
+			readCount := 0
+			_, records, err := store.OpenLog(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpFileReadAt {
+					if readCount++; firstRead < readCount && readCount <= firstRead+errorCount {
+						return syscall.EIO
+					}
+				}
+				return nil
+			})), sourcePath)
+			if !errors.Is(err, store.ErrDamaged) {
+				require.NoError(t, err, "%d errors from read %d", errorCount, firstRead)
+				require.Equal(t, expected, records, "%d errors from read %d", errorCount, firstRead)
+			}
+		}
+	}
+}
+
 func TestUnopenableTableIsReplacedAndKeepsItsOlderRows(t *testing.T) {
 	const directory, path = "/tables", "/tables/headers"
 	disk := storetest.NewDisk()
