@@ -20,7 +20,6 @@ func TestBlocksThatARunningNodeDeletesDuringTheAuditAreNoDamage(t *testing.T) {
 					node.Reference.AppendTransactions()
 				}
 				node.Reference.CloseEpoch()
-				node.Now = node.Reference.Results[len(node.Reference.Results)-1].Version.Header.Time.Time()
 				node.AdvanceToTip()
 				assert.NoError(t, node.Sync())
 			}

@@ -35,8 +35,8 @@ func NewNode(t require.TestingT, reference *ledgertest.Chain, config chain.Confi
 	config.Shard = reference.Shard
 	config.LoadAllocations = func() (protocol.Allocations, error) { return reference.Network.Allocations[reference.Shard], nil }
 	node := &Node{Config: config, Reference: reference, Now: config.Genesis.Time.Time(), t: t}
-	if config.Retention > 0 { // No block expires before the local clock permits it.
-		node.Now = reference.Results[len(reference.Results)-1].Version.Header.Time.Time()
+	if config.Retention > 0 { // Block time then decides what expires.
+		node.Now = node.Now.AddDate(10, 0, 0)
 	}
 	return node.OpenDisk(storetest.NewDisk())
 }
