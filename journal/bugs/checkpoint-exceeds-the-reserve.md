@@ -13,6 +13,6 @@
 **A regression.** At first a larger checkpoint counted as a quarter of the budget. An independent test then showed that 600,000 accounts in 128 MiB stopped all payments, in 7 of 7 runs: the checkpoint, its increments
 and the later blocks passed the lowered threshold. That was worse than the old bug, so a checkpoint above a quarter now adds nothing. The finder's script passes (one run).
 
-**Left.** Such a checkpoint can exceed the budget while it is written. That was not run.
+**Left.** Such a checkpoint can exceed the budget while it is written. `TestKnownIssueLargeCheckpointExceedsTheBudget` shows that on the thresholds; it was not run on real processes.
 
 **Tests.** `TestReserveHasRoomForALargeCheckpoint` and `TestUnwrittenBytesFallWhileACheckpointIsWritten`.
