@@ -7,13 +7,8 @@ This is a model's review of the tests, checkers and CI scripts that changed from
 
 | Check | Finding | Evidence |
 | --- | --- | --- |
-| `TestMovedValidatorsRestartAsUsual`, `validator/duplicates_test.go` | A restarted quorum had to certify within 3 s while its only gateway was cut off. Now one gateway responds, or none is listed. The product changed: a stopped shard [waits for one gateway](bugs/rec-12-undeclared-rollback.md). That prevents a fork, but is less than "a connected quorum certifies within 3 s". | Read. `TestStoppedShardResumesOnceAGatewayReachesOneMember` requires the wait. |
-| `TestManySendersDoNotStarveABusyOne` | It holds the window at its maximum. With the real controller, the busy sender waits for 39,175 transactions against the limit of 32,085. | Ran without the hold. The new `…WhileTheWindowGrows` bounds that case by the fair queue's 4/3, at 40,277. |
-| `TestDeadLeadersCostNoMessagesOnceTheyAreSkipped` | It subtracts the heartbeats of the following leaders, of which there are now two more. With one dead leader a block costs 200 messages, and the limit was 192. Without heartbeats the limit fell to 144, and 140 are sent. | Ran with the total printed. |
 | `TestProvenStallCosts…`, `TestStallPastTheEndOfAnEpoch…` | A phone in a stall dials once more, for its watch, and the mock does not count watches as requests. The counts are exact, and `TestFullGatewaysGetAtMostTwoWatchesFromAPhone` bounds the watches. | Read |
-| `TestLinkedMirrorAddsNoWrite` | Removed with the hard links, so the mirror now costs a write. Its replacements require more durability. | Read |
-| `make check-promises` (new) | `--safety-only` passes a run in which a transfer never gets a result, or a timeout prevents every ledger check (`INCOMPLETE`). It also skips `nalora audit` and the health conditions. | Ran 10 times on 3 cores: all were complete, and one had an uncounted wait of 3.16 s at 85% CPU. |
-| `check_staking` of that checker (new) | An executed command may fail with `unavailable:`, and nothing checks that the gateways were down. A false success still fails, and `PAYMENT-KEY` catches a second execution. | Read |
+| `make check-promises` (new) | `--safety-only` prints a result that took over 3 s, or a failed call, and passes. Without the flag those fail. Continuous integration keeps the flag, because a slow machine causes them too. The simulator and the benchmark's tests enforce the 3 s there. | Ran 10 times on 3 cores: one had an uncounted wait of 3.16 s at 85% CPU. |
 
 ## Made strict again
 
@@ -24,6 +19,11 @@ This is a model's review of the tests, checkers and CI scripts that changed from
 | The ledger's workload tests | Every workload block was of version 2, so the tests of paging, eviction and core counts ran no block of version 4. | Only the recorded hashes use version 2. Version 4 must agree on 1 and 4 cores too. | Ran |
 | The simulator's "the wallet goes back" | Any error satisfied it, which now included a `StaleError` with the older balance. | That error is a violation. | Ran seeds 1 to 42 |
 | `make check-promises` | After it had found [a node's exit](bugs/exit-on-damage-during-open.md), 1a80193 fixed that bug but also stopped counting exits. A slow machine does not cause one. | `CRASH` fails the run again. | No node exited in those 10 runs, or in 3 with this rule. A record with an added exit fails. |
+| `TestMovedValidatorsRestartAsUsual`, `validator/duplicates_test.go` | A restarted quorum had to certify within 3 s while its only gateway was cut off. It now [waits for one gateway](bugs/rec-12-undeclared-rollback.md), which prevents a fork, so both tests provide one or list none. | The former requirement is the expected failure `RestartedShardNeedsAGateway`. | Ran: it is present. |
+| `TestDeadLeadersCostNoMessagesOnceTheyAreSkipped` | It subtracted a computed number of heartbeats. No document promises its former limit of 192 messages per block, which two more leaders exceed. | It also requires that all messages, with heartbeats, are no more than without dead leaders. | Ran: 200 and 146 per block, against 209. |
+| `TestLinkedMirrorAddsNoWrite` | Removed with the hard links, so nothing bounded the mirror's writes. | `TestMirrorAddsOneWriteAndOneSync` | Ran |
+| `make check-promises`, unfinished runs | It passed if a transfer never got a result, or a timeout prevented every ledger check. It skipped `nalora audit` and the health conditions. | Each of those fails the run. | Ran 10 times on 3 cores, and all passed. `doctor_record.py` has a lost transfer, an unread final state and a failed audit. |
+| `check_staking` of that checker | An executed command could fail with `unavailable:` at any time. | Only while its shard lacks a quorum or three gateways, or within 3 s of that, as for the SDK's calls. | Ran: `doctor_record.py` has the case. |
 
 ## As strict, or stricter
 
@@ -55,6 +55,18 @@ This is a model's review of the tests, checkers and CI scripts that changed from
 | The promise check's restart markers | Sound: only a credit of 0 between union accounts is exempt from having a debit, and it joins the channel's outbox. | Read |
 | Eight expected failures that were removed after df4fcc2 | Each has an ordinary test in its place. | Read; of five, only the name of that test |
 | Proxy keys, `lightclient`, the SDK's mocks, `coldstore`, `statesync`, `web/test/fork.js`, messages and signatures | As strict or stricter | Read |
+| `TestManySendersDoNotStarveABusyOne` | As strict as the promise. The documents of 48128eb permit a wait "a third longer than in arrival order": 4/3 of 28,672 transactions, and one block, are 40,277. `…WhileTheWindowGrows` has that limit with the real controller, and measures 39,175. The former 32,085 needs the whole burst in the window, and the test that holds the window keeps it. | Read by a second model; the figure is of a run without the hold. |
+
+## The simulator's checkers and the reserve
+
+A second model, which wrote none of these changes either, read them from 48128eb to 3628e0f. It ran nothing for these verdicts.
+
+| Check | Change | Verdict |
+| --- | --- | --- |
+| `check_finality.go` | One conversion of a status's view to `uint64` | As strict |
+| `check_liveness.go` | A shard that has halted at a destroyed block counts as stalled, and transfers from it, or debited to it, need not become final. | Stricter. The run ended there before, so the other shards were not checked at all. The exemption needs a flipped bit in a notarized block, no honest copy or later state, and `blocks_missing` on a healthy member. It ends with the shard's next block. The bounds are unchanged. |
+| `check_light_client.go` | The wallet reads at the simulated time with a maximum age of 1 or 10 s, instead of at the start time with an hour. A stale balance is no violation by itself. | Stricter. A stale balance must still equal the model, the verdict must match the header's age exactly, and two checks use real time only. An altered proof is verified at its header's own time, so its age cannot be the reason for the refusal. |
+| `TestReserveHasRoomForALargeCheckpoint` | 109e1e5 replaced a checkpoint of 900 in a budget of 1,200, with thresholds of 800 and 850, by 300 with those, and 301 with 1,000 and 1,100. | Looser than at 5404ee9, and no looser than 48128eb, which had 1,000 and 1,100 for every size. The test pins the formula, and not the promise: with 301, the node follows its shard up to 1,100, and the checkpoint then exceeds the budget. The former row did not keep it either (850 + 900). That is [an open bug](bugs/checkpoint-exceeds-the-reserve.md). |
 
 ## New tests
 

@@ -5,6 +5,7 @@ package main
 import (
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -60,4 +61,42 @@ func TestLongKnownIssueWakeUpCrowd(t *testing.T) {
 
 func TestLongKnownIssueEmptyDiskWithLargeGenesis(t *testing.T) {
 	expectViolation(t, runInOneProcess(t, "large-genesis"), "LIVENESS")
+}
+
+// After the epoch change a client needs a source and two witnesses. The other shards' gateways have not seen the closing header.
+func TestKnownIssueIsolatedShardLacksWitnesses(t *testing.T) {
+	directory, _ := tryScenario(t, "duration=9s", "network.gateways_per_shard=3", "network.epoch_duration=2s", "load.cross_shard_share=0.0",
+		`fault=[{at="1s", duration="7s", type="isolate", shards=[0]}, {at="1s", duration="7s", type="kill", shards=[0], gateways=[0]}]`)
+	result := readReport(t, directory)
+	require.Equal(t, map[string]int{"settled": result.Submissions}, result.Results)
+	require.Empty(t, result.Stalls)
+	assert.Less(knownissue.ExpectFailure(t), result.SameShard.Max, report.Number(3000))
+}
+
+func computeMeanRate(points []report.TimelinePoint) (rate report.Number) {
+	for _, point := range points {
+		rate += point.SettledPerSecond / report.Number(len(points))
+	}
+	return rate
+}
+
+// Both networks write to the disk of the temporary directory. Their rates fell by half after 14 s.
+func TestLongKnownIssueOverloadOnASharedDisk(t *testing.T) {
+	directories := []string{t.TempDir(), t.TempDir()}
+	var runs sync.WaitGroup
+	for _, directory := range directories {
+		runs.Go(func() {
+			t.Log(executeCommand(t, "run", "../../scenarios/overload.toml", "--output", directory, "--pin=false",
+				"--set", "duration=28s", "--set", "load.rate=130000"))
+		})
+	}
+	runs.Wait()
+	for _, directory := range directories {
+		result := readReport(t, directory)
+		require.Equal(t, map[string]int{"settled": result.Submissions}, result.Results)
+		require.Equal(t, report.Number(1), result.Timeline[1].Time)
+		earlyRate, lateRate := computeMeanRate(result.Timeline[2:14]), computeMeanRate(result.Timeline[16:28])
+		t.Logf("settled per second: %.0f from 2 to 14 s, and %.0f from 16 to 28 s", earlyRate, lateRate)
+		assert.Greater(knownissue.ExpectFailure(t), lateRate, earlyRate*2/3)
+	}
 }

@@ -20,6 +20,12 @@ It was seen with 13 to 25 one-core validators, and by half with [two networks on
 | 7, 0c23c3c4 | 140,000/s for 40 s | 50 60 53 54 59 62 64 50 61 64 72 61 67 61 58 52 50 44 53 | 96 to 99% busy | 3.0 million drained within 55 s |
 
 Every transfer settled, and no gap between blocks exceeded 0.52 s. In the second run no node began a snapshot. CPU time limited both runs, and the rate had no step downwards.
-They do not show what a disk at its limit does, or validators that each saturate a core. Nothing fails here, so there is no expected failure.
+They do not show what a disk at its limit does, or validators that each saturate a core.
 
 **What remains.** A member that executes more slowly than the quorum still takes one snapshot after another while the overload lasts.
+
+## A test of two networks on one disk
+
+`TestLongKnownIssueOverloadOnASharedDisk` repeats the original runs: two networks of seven validators, with 130,000 transfers/s offered to each for 28 s. It expects that the rate from 16 s on is above 2/3 of that before 14 s.
+It needs 32 cores, and has not run at that size. It ran once on three cores with 45,000/s each, shortly after 30b9480d, and did not show the fall: 12,890 and then 13,943 per second in one network, and 12,681 and 13,022 in the other.
+All 2.5 million transfers settled. CPU time limited that run, so the disk's limit remains the likely cause, and unproved.

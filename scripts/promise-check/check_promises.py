@@ -84,7 +84,7 @@ async def record_run(arguments: argparse.Namespace, names: list[str], directory:
         recorder.add_event("complete")
         if not network.has_failed and arguments.wallet_forgeries:
             await check_wallet(network, workload)
-        if not network.has_failed and not arguments.safety_only:
+        if not network.has_failed:
             await network.check_conditions()
             await audit_nodes(network)
         await network.stop_nodes([node for node in network.nodes if node.state != "killed"])
@@ -108,7 +108,7 @@ def main() -> int:
                         help="the payment keys that a shard remembers; 0 selects the ledger's default")
     parser.add_argument("--boundary-share", type=float, default=0.5,
                         help="the fraction of the scenarios that start within 0.1 s of an epoch boundary")
-    parser.add_argument("--safety-only", action="store_true", help="report missed deadlines without failing")
+    parser.add_argument("--safety-only", action="store_true", help="report late results and failed calls without failing")
     parser.add_argument("--gateways", type=int, default=3, help="per shard, each of its own operator")
     parser.add_argument("--first-shard-size", type=int, default=4, help="validators, unless a scenario needs 25")
     parser.add_argument("--first-port", type=int, default=10_000, help="the first of 600 ports on a loopback address")
@@ -148,9 +148,8 @@ def main() -> int:
         shutil.rmtree(directory / name, ignore_errors=True)
     record = load_record(directory / "record.jsonl")
     if record[0]["type"] == "failure":
-        is_ignored = arguments.safety_only and record[0]["promise"] == "TIMEOUT"
-        print(f"{'INCOMPLETE' if is_ignored else 'FAIL'}: {record[0]['message']}")
-        return int(not is_ignored)
+        print(f"FAIL: {record[0]['message']}")
+        return 1
     exit_code = Checker(record).run_checks().report_result(arguments.safety_only)
     if not exit_code and not arguments.output_directory:
         shutil.rmtree(directory)

@@ -29,9 +29,9 @@ KEY_MUST_SETTLE = ("key_plain", "key_concurrent", "key_equal_content", "key_fee_
 UNTIMED_PURPOSES = ("key_future_point", "key_submit_one", "control_untimed")
 SENDER_RECEIPT_KINDS = (DEBIT, REJECTED, CANCELLED, IMPORTED)
 DEFAULT_RECENT_KEYS = 524_288
-# A slow machine or a stopped node can cause a violation of these promises. Every other promise is one of safety.
-AVAILABILITY_PROMISES = ("API", "CEREMONY", "CREDIT-LIVENESS", "HEALTH", "LIVENESS", "SDK-ERROR", "SDK-ERROR-UNDER-FAULT",
-                         "SDK-LIVENESS", "STAKING-ERROR", "STALL-PROOF", "STORAGE", "TIMEOUT")
+# A slow machine or a stopped node can cause a violation of these promises, whose deadlines are a few seconds.
+AVAILABILITY_PROMISES = ("API", "CEREMONY", "CREDIT-LIVENESS", "LIVENESS", "SDK-ERROR", "SDK-ERROR-UNDER-FAULT",
+                         "SDK-LIVENESS", "STAKING-ERROR", "STALL-PROOF")
 
 
 class UnknownEpochError(ProofError):
@@ -379,7 +379,7 @@ class Checker:
                 first_time = self.key_receipts[transfer.sender][transfer.key_point].time
                 self.expect(bisect_left(times, receipt.time) - bisect_right(times, first_time) < self.recent_keys,
                             "PAYMENT-KEY", f"{name} executed with the stale point {transfer.key_point}")
-        self.expect(not unanswered, "LIVENESS", f"{len(unanswered)} payment keys never had a proved result")
+        self.expect(not unanswered, "NO-RESULT", f"{len(unanswered)} payment keys never had a proved result")
         for event in self.events["key_list"]:
             keys = [entry.payment_key for entry in self.key_receipts[bytes.fromhex(event["address"])]]
             self.expect(b64decode(event["keys"]) == b"".join(keys[event["after_count"]:][:event["count"]]),
@@ -475,7 +475,7 @@ class Checker:
                             "EXACTLY-ONCE", f"a receipt of {name} differs from it")
             self.counts[f"transfers {result}"] += 1
             self.counts["transfers"] += 1
-        self.expect(not unfinished_count, "LIVENESS", f"{unfinished_count} transfers never had a proved final result")
+        self.expect(not unfinished_count, "NO-RESULT", f"{unfinished_count} transfers never had a proved final result")
         for source, destination in itertools.permutations(self.shards, 2):
             debits = sorted(outboxes[source, destination], key=lambda debit: debit.outbox_index)
             sending, receiving = self.channels.get((source, destination)), self.channels.get((destination, source))
@@ -516,7 +516,7 @@ class Checker:
                         "CONTROL", f"resolution {event['nonce']} had {event['success_count']} successful submissions")
 
     def check_staking(self) -> None:
-        """A staking command succeeds only if its key has a debit, and otherwise reports that debit unless the gateways are unavailable."""
+        """A staking command succeeds only if its key has a debit, and otherwise reports that debit unless its shard was not served."""
         for event in self.events["staking"]:
             address = bytes.fromhex(event["address"])
             key_hash = hash_payment_key(address, event["key"].encode())
@@ -524,11 +524,16 @@ class Checker:
             is_executed = [entry.kind for entry in entries] == [DEBIT]
             self.counts[f"staking commands with exit code {event['exit_code']}"] += 1
             is_confirmed = event["exit_code"] == 0 or "which is settled" in event["output"]
-            self.expect(is_executed == is_confirmed or not is_confirmed and "unavailable: " in event["output"],
-                        "STAKING-ERROR" if is_executed else "STAKING",
+            is_unavailable = (not is_confirmed and "unavailable: " in event["output"]
+                              and not self.is_served(get_shard(address), event["start"], event["time"]))
+            self.expect(is_executed == is_confirmed or is_unavailable, "STAKING-ERROR" if is_executed else "STAKING",
                         f"{event['key']} has entries of the kinds {[e.kind for e in entries]}: {event['output']!r}")
             self.expect(not is_executed or event["verb"] != "bond" or entries[0].amount == event["amount"], "STAKING",
                         f"{event['key']} debited another amount than {event['amount']}")
+
+    def is_served(self, shard: int, start: int, end: int) -> bool:
+        """Return whether shard had a quorum and three gateways from LIVENESS_BOUND_US before start until as long after end."""
+        return any(first + LIVENESS_BOUND_US < start and end + LIVENESS_BOUND_US < last for first, last in self.served_intervals[shard])
 
     def check_credit_delays(self) -> None:
         """By block times, a credit follows its debit within 3 s while both shards have a quorum."""
@@ -699,8 +704,6 @@ class Checker:
                 print(f"{'VIOLATION' if promise in failed else 'Not counted:'} {promise}: {message}")
         if failed:
             print("FAIL: " + ", ".join(f"{promise} {len(self.violations[promise])}" for promise in failed))
-        elif not self.events["complete"]:
-            print("INCOMPLETE: the recorded proofs show no safety violation, but the ledger checks did not run")
         else:
             print("PASS: no safety violation" if is_safety_only else "PASS: no violation")
         return int(bool(failed))

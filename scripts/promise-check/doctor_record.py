@@ -9,7 +9,7 @@ from base64 import b64decode
 from collections.abc import Iterator
 from pathlib import Path
 
-from checker import AVAILABILITY_PROMISES, Checker, get_balance_change, load_record
+from checker import AVAILABILITY_PROMISES, LIVENESS_BOUND_US, Checker, get_balance_change, load_record
 from forgery import TWO_THIRDS_SIGNERS, Forger, encode_receipt, encode_view
 from formats import (CREDIT, DEBIT, KEYED_NONCE_BASE, ZERO_HASH, Reader, Receipt, Tree, compute_hash, decode,
                      encode_list, extend_key_chain, get_shard)
@@ -17,8 +17,8 @@ from gateway import Json, encode_base64
 
 SHARD = 1
 SAMPLE_RECORD = Path(__file__).parent / "testdata" / "record.jsonl.xz"
-# Every other alteration must cause a violation of safety, which also fails a run with --safety-only.
-AVAILABILITY_ALTERATIONS = ("lost transfer", "3.1 s without a certificate")
+# Every other alteration must cause a violation that also fails a run with --safety-only.
+AVAILABILITY_ALTERATIONS = ("unavailable while served", "3.1 s without a certificate")
 
 
 def flip_bit(event: Json, offset: int, key: str = "proof") -> Json:
@@ -155,6 +155,15 @@ def generate_alterations(record: list[Json], baseline: Checker) -> Iterator[tupl
     yield from generate_sdk_alterations(record, baseline)
     first_plain = next(event for event in events["transfer"] if event["purpose"] == "plain")
     yield "lost transfer", "never had a proved", [*record, flip_bit(first_plain, -1, "transaction")]
+    yield "unread final state", "ledger checks did not run", [event for event in record if event["type"] != "complete"]
+    yield "failed audit", "audit", [{**event, "is_expected": False} if event.get("name") == "audit" else event for event in record]
+    # The sample is shorter than the two margins of Checker.is_served, so its load is extended.
+    command, load_end = events["staking"][0], events["load_end"][0]
+    failed_at = load_end["time"] + 2 * LIVENESS_BOUND_US
+    yield "unavailable while served", "unavailable: ", [
+        *({**event, "time": failed_at + 2 * LIVENESS_BOUND_US} if event is load_end else event for event in record
+          if event["type"] != "node" or event["time"] < load_end["time"]),
+        {**command, "start": failed_at, "time": failed_at, "exit_code": 1, "output": "unavailable: "}]
     yield "stopped validator signs", "while offline", [
         {**event, "state": "killed"} if event["type"] == "node" and event["node"] == "validator-1-0" else event
         for event in record]

@@ -160,7 +160,7 @@ class SdkChecker:
             if operation == "feed":
                 self.check_feed(request, response)
             elif not response:
-                self.expect(False, "SDK-LIVENESS", f"{name} never returned")
+                self.expect(False, "NO-RESULT", f"{name} never returned")
             if not response:
                 continue
             self.expect(not response.get("is_halted"), "LIGHT-CLIENT", f"{name} halted on an honest network")
@@ -179,8 +179,7 @@ class SdkChecker:
                 self.counts["sdk used keys reported as unused"] += response["are_used"][:-1].count(False)
             if "error" in response and response.get("status") != "conflict" and not (
                     operation == "feed" and response["has_timed_out"]):
-                is_served = any(first + BOUND_US < response["start"] and response["end"] + BOUND_US < last
-                                for first, last in self.checker.served_intervals[shard])
+                is_served = self.checker.is_served(shard, response["start"], response["end"])
                 self.errors[operation, is_served, summarize_error(response["error"])].append(request)
         for (operation, is_served, text), requests in sorted(self.errors.items(), key=lambda item: item[0]):
             message = f"{len(requests)} x {text}; first {self.describe_call(requests[0])}"

@@ -7,7 +7,7 @@ import itertools
 import random
 import subprocess
 
-from network import Network
+from network import Network, get_time_us
 
 STAKING_SHARD = 0
 
@@ -17,6 +17,7 @@ async def run_staking_load(network: Network) -> None:
     wallet_path = network.write_wallet(owner, network.directory / "staking-owner.key")
 
     async def run_command(verb: str, amount: int, key: str, node_key: str, host: int, timeout: float) -> None:
+        start = get_time_us()
         process = await asyncio.create_subprocess_exec(
             network.binary, "validator", verb, str(amount), "--key", key, "--node-key", node_key, "--wallet", wallet_path,
             "--network", "nodes/network.toml", "--state", f"state/staking-{host}", "--timeout", "60s",
@@ -24,7 +25,7 @@ async def run_staking_load(network: Network) -> None:
         try:
             output = (await asyncio.wait_for(process.communicate(), timeout))[0].decode()
             network.recorder.add_event("staking", address=owner.address.hex(), verb=verb, amount=amount, key=key,
-                                       exit_code=process.returncode, output=output)
+                                       start=start, exit_code=process.returncode, output=output)
         except TimeoutError:
             pass
         finally:

@@ -49,11 +49,15 @@ func TestDeadLeadersCostNoMessagesOnceTheyAreSkipped(t *testing.T) {
 	for _, deadCount := range []int{1, 8} {
 		c := startTestCluster(t, equalStakes)
 		c.establishLeader(c.nodes[0])
+		c.messageCount = 0
+		c.requireBlocks(40, 5*time.Second)
+		faultlessCount := c.messageCount
 		c.killNodes(c.nodes[:deadCount]...)
 		c.requireBlocks(20, 5*time.Second)
 		c.messageCount = 0
 		startedAt := c.Now()
 		c.requireBlocks(40, 5*time.Second)
+		assert.LessOrEqual(t, c.messageCount, faultlessCount, "with the heartbeats")
 		followingLeaderCount := termsPerBound - deadCount - 1
 		heartbeatCount := followingLeaderCount * 24 * int(c.Now()-startedAt) / int(leaderHeartbeatInterval)
 		t.Logf("%d dead leaders: %d messages per block, without heartbeats", deadCount, (c.messageCount-heartbeatCount)/40)

@@ -121,6 +121,18 @@ func TestMirrorKeepsTheNewestRecordsWithinItsBound(t *testing.T) {
 	})
 }
 
+func TestMirrorAddsOneWriteAndOneSync(t *testing.T) {
+	disk := storetest.NewDisk()
+	log := openMirroredLog(t, disk)
+	log.writeRecord(1, 8)
+	require.NoError(t, log.Update())
+	log.writeRecord(2, 8)
+	log.writeRecord(3, 8)
+	disk.FailAfter(2)
+	require.NoError(t, log.Update())
+	require.Equal(t, []uint64{1, 2, 3}, openMirroredLog(t, disk.Crash(0, 0)).foundIDs)
+}
+
 func TestMirrorSurvivesTheOverwritingOfItsSource(t *testing.T) {
 	disk := storetest.NewDisk()
 	log := openMirroredLog(t, disk)

@@ -74,3 +74,16 @@ func TestKnownIssueFaultyMembersOfTwoShardsDelayACredit(t *testing.T) {
 	}
 	assert.Less(knownissue.ExpectFailure(t), wait, certificationLimit)
 }
+
+// The validators cannot tell this power loss from a rollback whose later blocks only the gateway holds.
+func TestKnownIssueRestartedShardNeedsAGateway(t *testing.T) {
+	s := startQuietWorld(t, 3, 24*time.Hour)
+	s.disconnectHosts(s.gateways[0])
+	for _, h := range s.validators {
+		h.cutPower(time.Millisecond)
+	}
+	height := len(s.history)
+	s.RunFor(certificationLimit)
+	require.Nil(t, s.violation)
+	assert.Greater(knownissue.ExpectFailure(t), len(s.history), height)
+}
