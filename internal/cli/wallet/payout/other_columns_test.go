@@ -60,6 +60,7 @@ func TestColumnsThatCannotBeTheAmountAreIgnored(t *testing.T) {
 		";Recipient;Amount\n0;@;100.00", "Recipient;Amount;a\n@;100.00;1001\n@;200.00;1002",
 		"Employee ID;Recipient;Amount;Invoice #;Cost centre;Personalnummer;Year\n17;@;100.00;4711;300;52;2027",
 		"Recipient;Amount;Hours paid;Unpaid leave;VAT;Tax rate\n@;100.00;7.5;2;20.00;0.2",
+		"Recipient;Amount;Employee ID;Gross pay\n@;100.00;17.0;120.00",
 		"Recipient;Gross salary;Bonus;Tax;Amount\n@;110.00;10.00;20.00;100.00",
 	} {
 		_, err := readText(t, text, majorUnits)

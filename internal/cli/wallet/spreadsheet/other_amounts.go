@@ -29,9 +29,10 @@ var (
 	identifierHeadingPattern = regexp.MustCompile(`^(\pL+ ){0,2}(id|no|nr|number|code|ref|reference|#|\pL*nummer|\pL+nr)$|` +
 		`^(employee|staff|invoice|order|po|customer|vendor|supplier|account|department|dept|cost cent(er|re)|kostenstelle|project|` +
 		`zip|postcode|plz|phone|memo|notes?|description|(pay |tax )?(year|month|week|period|grade)|(\pL+ )?terms)$`)
-	// quantityHeadingPattern excludes a count, a percentage or a tax.
+	// quantityHeadingPattern excludes a count, a percentage, a tax or a gross salary.
 	quantityHeadingPattern = regexp.MustCompile(`^((total|paid|unpaid|regular|overtime|sick|vacation|rest|working) )?` +
 		`(hours|hrs|days|leave|holidays)( paid| worked| overdue)?$|^(qty|quantity|stunden|heures|horas|anzahl|menge|(prior )?ytd)$|` +
+		`^gross (pay|salary|wages?)$|` +
 		`^(\pL+ )?(%|percent)$|^(hourly|tax|vat|exchange) rate$|^(total )?(tax|vat|mwst|ust|tva|iva|btw|discount|deduction)s?( amount)?$`)
 	// termHeadingPattern excludes a column that precedes the amounts. After them it can be their result, as the gross of an invoice is.
 	termHeadingPattern = regexp.MustCompile(`^(total )?(gross|brutto|brut|bruto|base|basic|salary|bonus|overtime|allowance|expense|` +
@@ -96,6 +97,12 @@ func (c *AmountColumn) parseCellNumber(row record, fieldIndex int) (number cellN
 	if strings.HasPrefix(text, "=") { // An uncalculated formula can have any result.
 		return cellNumber{whole: text, hasDecimals: true}, true
 	}
+	if isDigits(text) {
+		return cellNumber{whole: text}, text[0] != '0' || len(text) == 1
+	}
+	if !strings.ContainsAny(text, "0123456789") {
+		return number, false
+	}
 	match := numberCellPattern.FindStringSubmatch(text)
 	if match == nil || strings.Contains(text, "%") {
 		return number, false
@@ -110,7 +117,8 @@ func (c *AmountColumn) parseCellNumber(row record, fieldIndex int) (number cellN
 	unit := strings.TrimFunc(match[1]+match[3], func(character rune) bool { return !unicode.IsLetter(character) })
 	isCode := (fraction == "" && len(whole) > 1 && whole[0] == '0') || yearPattern.MatchString(fraction) ||
 		(unit != "" && len(fraction) != 2 && c.currency.parseCurrency(unit) == "")
-	return cellNumber{whole, strings.TrimRight(fraction, "0"), fraction != ""}, err == nil && !isCode
+	hasDecimals := fraction != "" && fraction != "0" // Programs export a whole number as 17.0.
+	return cellNumber{whole, strings.TrimRight(fraction, "0"), hasDecimals}, err == nil && !isCode
 }
 
 func (c *AmountColumn) recordOtherAmounts(row Row) {
