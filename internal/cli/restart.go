@@ -98,17 +98,26 @@ func waitForLostVoteLogs(ctx context.Context, adminListen string, order *ceremon
 				return nil, fmt.Errorf("the shard cannot restart: %s", condition)
 			}
 			if condition.Code == health.CodeVoteLogsLost {
-				if err = order.CheckSurvey(status.Survey); err == nil {
+				if err = checkProposerStatus(status, order); err == nil {
 					return status, nil
 				}
-				err = fmt.Errorf("the shard cannot restart: %w; bring back what still has a disk, and name the rest with "+
-					"--lost-node or --lost-archive", err)
 			}
 		}
 		if time.Now().After(deadline) {
 			return nil, err
 		}
 	}
+}
+
+func checkProposerStatus(status *validator.Status, order *ceremony.Content) error {
+	if err := order.CheckSurvey(status.Survey); err != nil {
+		return fmt.Errorf("the shard cannot restart: %w; bring back what still has a disk, and name the rest with "+
+			"--lost-node or --lost-archive", err)
+	}
+	if status.CommitteeTime.IsZero() {
+		return errors.New("members with more than 2/3 of the stake have not reported their clocks; start the other members, and repeat")
+	}
+	return nil
 }
 
 func newProposeRestartCommand() *cobra.Command {
@@ -128,7 +137,8 @@ func newProposeRestartCommand() *cobra.Command {
 			return err
 		}
 		order.Network, order.Shard, order.Epoch = status.Network, status.Shard, status.Epoch
-		order.IssuedAt = protocol.NewTimestamp(time.Now())
+		// Nodes compare block times with the order's time, and a restored host's own clock can be as old as its snapshot.
+		order.IssuedAt = protocol.NewTimestamp(status.CommitteeTime)
 		order.BlockView, order.BlockHash = uint64(status.NotarizedView), status.RestartBlock
 		return saveRestartOrder(command, outputPath, &order)
 	})

@@ -15,6 +15,6 @@ Peers send a lost node the order that names it. The registry records the height 
 
 **Cost.** None in a shard without an order.
 
-**Limits.** A lost node serves its blocks until it reaches a node of the new branch. One whose block time is ahead of the order is recognized only within its own epoch.
+**Limits.** A lost node serves its blocks until it reaches a node of the new branch. One whose block time is ahead of the order needed [a second fix](order-with-a-wrong-time.md).
 
 **Test.** `TestNodeThatReturnsInAnotherEpochThanItsShardHalts` and `TestSnapshotOfTheNewBranchDoesNotHideAbandonedBlocks`. The finder's three scripts pass.

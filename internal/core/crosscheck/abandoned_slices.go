@@ -26,12 +26,12 @@ type revocation struct {
 // isRevoked reports whether the order can no longer take effect.
 func (r *orderRecord) isRevoked() bool { return r.revocations[r.Shard].isProved }
 
-// precedesRestart reports whether source is of the order's shard, not before its epoch, and older than its view. Views start anew in
-// each epoch, so in a later one only the block time tells the branches apart.
+// precedesRestart reports whether source is of the order's shard, not before its epoch, and older than its view. A shard that
+// has bypassed the order stays below that view, so in a later epoch the block must also be older than the order.
 func (r *orderRecord) precedesRestart(source *protocol.CertifiedHeader) bool {
 	vote := &source.Certificate.Vote
-	return vote.Shard == r.Shard &&
-		((vote.Epoch == r.Epoch && vote.View < r.view) || (vote.Epoch > r.Epoch && source.Header.Time < r.IssuedAt))
+	return vote.Shard == r.Shard && vote.View < r.view &&
+		(vote.Epoch == r.Epoch || (vote.Epoch > r.Epoch && source.Header.Time < r.IssuedAt))
 }
 
 // matchOrders reports whether predicate holds for an order that affects shard, and that shard has not revoked. It then asks for that.
@@ -84,18 +84,23 @@ func (c *Checker) isClosingAbandoned(closing *protocol.CertifiedHeader) bool {
 func (c *Checker) ListRestartedShards(blockTime protocol.Timestamp) (shards []protocol.ShardID) {
 	for _, record := range c.orders {
 		if record.Shard != c.shard && slices.Contains(record.StalledShards, c.shard) && c.mayHoldRevertedCredit(record, blockTime) {
-			shards = append(shards, record.Shard)
+			shards, record.isBypassNeeded = append(shards, record.Shard), blockTime >= record.IssuedAt // See serveBypass.
 		}
 	}
 	return shards
 }
 
-// mayHoldRevertedCredit cannot rely on blockTime alone, which can be ahead of the order of record. A credited header from after the
-// order shows a valid inbox. So does this validator's recovery, which needs a block that a quorum has voted for since its start,
-// and a revocation from before that start.
+// mayHoldRevertedCredit cannot rely on blockTime alone, which can be ahead of the order of record. It also needs hasInboxProof, or this
+// validator's recovery, which needs a block that a quorum has voted for since its start.
 func (c *Checker) mayHoldRevertedCredit(record *orderRecord, blockTime protocol.Timestamp) bool {
-	isProved := getViewPosition(c.credited[record.Shard]).view >= record.view || c.config.IsRecovered() || record.isRevocationSaved
-	return (blockTime < record.IssuedAt || !isProved) && !record.isRevoked()
+	return (blockTime < record.IssuedAt || !(c.hasInboxProof(record) || c.config.IsRecovered())) && !record.isRevoked()
+}
+
+// hasInboxProof reports whether another shard's order, which names this one as stalled, is known to have reverted none of its credits.
+// A credited header from after the order shows that, as do a later ceremony of this shard, a stored revocation and a third of its stake.
+func (c *Checker) hasInboxProof(record *orderRecord) bool {
+	return max(getViewPosition(c.credited[record.Shard]).view, c.config.Chain.GetCommitted().Registry.RestartView) >= record.view ||
+		record.isRevocationSaved || record.isBypassShown
 }
 
 // discardSlices drops the buffered slices of a shard that order affects.

@@ -1,6 +1,9 @@
 package crosscheck
 
 import (
+	"slices"
+	"time"
+
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
 )
@@ -9,12 +12,23 @@ import (
 // would revert asks for a finalization of the order's epoch. One above the order's view proves that this order or a later one has
 // taken effect. A later order can keep the tip, so within that epoch the node halts only for a header that conflicts with it.
 
-// findRevertingOrder returns the newest order of this shard that is newer than the tip, and names an earlier block, or nil.
+// maxLiveTipOffset is the largest difference between the clock and the time of a tip that the shard is still extending.
+const maxLiveTipOffset = 3 * time.Second
+
+// findRevertingOrder returns the newest order of this shard that would revert the tip and may have taken effect, or nil. A block after
+// the order's time suggests a bypass, but rests on clocks. So a node that the order names as lost accepts that only of a live tip.
 func (c *Checker) findRevertingOrder() *orderRecord {
 	tip := c.config.Chain.Tip()
-	return c.findNewestOwnOrder(func(record *orderRecord) bool {
-		return tip != nil && tip.Header.Time < record.IssuedAt && record.revertsBlock(tip)
-	})
+	for _, record := range slices.Backward(c.orders) {
+		if tip == nil || record.Shard != c.shard || !record.abandonsVote(&tip.Certificate.Vote) {
+			continue
+		}
+		if (tip.Header.Time < record.IssuedAt && !record.isRevoked()) ||
+			(slices.Contains(record.LostNodes, c.config.Self) && c.tickedAt.Sub(tip.Header.Time.Time()).Abs() > maxLiveTipOffset) {
+			return record
+		}
+	}
+	return nil
 }
 
 func (c *Checker) requestRestartProof() {

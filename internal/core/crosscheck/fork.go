@@ -138,7 +138,7 @@ func (c *Checker) findResolvingOrder(evidence *Evidence) *orderRecord {
 }
 
 // isResolved reports whether the union has decided the fork of evidence by a restart order, and not against this node's tip. A node
-// without the order, or a shard whose block time is ahead, recognizes the ceremony by the jump of the view.
+// without the order, or one whose blocks are not older than the order, recognizes the ceremony by the views.
 func (c *Checker) isResolved(evidence *Evidence) bool {
 	tip, first, second := c.config.Chain.Tip(), &evidence.First.Certified, &evidence.Second.Certified
 	if record := c.findResolvingOrder(evidence); record != nil {
@@ -148,8 +148,12 @@ func (c *Checker) isResolved(evidence *Evidence) bool {
 			return true
 		}
 	}
-	return tip != nil && tip.Header.Epoch == first.Header.Epoch &&
-		ceremony.IsRestartBetween(min(first.Certificate.Vote.View, second.Certificate.Vote.View), tip.Certificate.Vote.View)
+	if tip == nil || tip.Header.Epoch != first.Header.Epoch {
+		return false
+	}
+	lowerView, tipView := min(first.Certificate.Vote.View, second.Certificate.Vote.View), tip.Certificate.Vote.View
+	return ceremony.IsRestartBetween(lowerView, tipView) ||
+		c.findNewestOwnOrder(func(record *orderRecord) bool { return lowerView < record.view && record.view <= tipView }) != nil
 }
 
 // haltNode takes verified evidence from source, and halts unless the fork is resolved.

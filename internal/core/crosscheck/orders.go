@@ -77,7 +77,15 @@ func (c *Checker) isOwnNetwork(order *ceremony.Order) bool {
 		!slices.ContainsFunc(order.StalledShards, func(shard protocol.ShardID) bool { return int(shard) >= len(c.credited) })
 }
 
-// recordOrder returns the record of order. It returns nil if order is nil, too old to keep, or not approved by this shard's union.
+// isFutureOrder reports whether order is ahead of both now and the block time. It would outrank every correct order until its time.
+// A node that it names as lost records it all the same, because that node's clock may be as old as its snapshot.
+func (c *Checker) isFutureOrder(now time.Time, order *ceremony.Order) bool {
+	return order.IssuedAt > max(protocol.NewTimestamp(now), c.config.Chain.GetCommitted().Header.Time).Add(protocol.MaxClockDrift) &&
+		!slices.Contains(order.LostNodes, c.config.Self)
+}
+
+// recordOrder returns the record of order. It returns nil if order is nil, too old to keep, ahead of the clock, or not approved by
+// this shard's union.
 func (c *Checker) recordOrder(now time.Time, order *ceremony.Order) *orderRecord {
 	if order == nil || !c.isOwnNetwork(order) {
 		return nil
@@ -85,6 +93,8 @@ func (c *Checker) recordOrder(now time.Time, order *ceremony.Order) *orderRecord
 	record := newOrderRecord(order)
 	if known := c.findOrder(record.hash); known != nil {
 		return known
+	} else if c.isFutureOrder(now, order) {
+		return nil
 	}
 	ofShard := slices.DeleteFunc(slices.Clone(c.orders), func(known *orderRecord) bool { return known.Shard != order.Shard })
 	isFull := len(ofShard) >= maxOrdersPerShard

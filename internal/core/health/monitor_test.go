@@ -333,6 +333,7 @@ func TestClockOffsetIsMeasuredThroughGateways(t *testing.T) {
 	for _, node := range []*testNode{s.members[1], s.gateway} {
 		require.Equal(t, []Code{CodeClockOffset}, node.listCodes())
 		require.NoError(t, node.getSummary().CheckReadiness())
+		require.WithinDuration(t, s.members[0].getTime(), node.getSummary().GetCommitteeTime(node.getTime()), time.Millisecond)
 	}
 	require.Empty(t, s.members[0].listCodes())
 }
@@ -378,6 +379,7 @@ func TestClockIsNotJudgedByLessThanAQuorum(t *testing.T) {
 	s.members[1].isPaused, s.members[2].isPaused, s.members[3].clockOffset = true, true, time.Hour
 	s.advanceTime(maxLag)
 	require.Equal(t, []Code{CodeQuorumLost}, s.members[0].listCodes())
+	require.Zero(t, s.members[0].getSummary().GetCommitteeTime(s.members[0].getTime()))
 }
 
 func TestEarlierCertificateOfTheNewestBlockIsNoLag(t *testing.T) {

@@ -54,6 +54,14 @@ type Summary struct {
 	StallProof *protocol.StallProof `json:"-"`
 }
 
+// GetCommitteeTime returns the median of the members' clocks when this node's shows now. It is zero unless a quorum is reporting.
+func (s *Summary) GetCommitteeTime(now time.Time) time.Time {
+	if !protocol.IsQuorum(s.ReportingStake, s.TotalStake) {
+		return time.Time{}
+	}
+	return now.Add(-time.Duration(s.ClockOffsetSeconds * float64(time.Second))).UTC()
+}
+
 // CheckReadiness returns the blocking conditions as an error, or nil.
 func (s *Summary) CheckReadiness() error {
 	var lines []string

@@ -75,6 +75,10 @@ func (a *application) CheckRestart(now time.Time) error {
 	if err := order.VerifyApprovals(&a.chain.GetCommitted().Registry.Union); err != nil {
 		return fmt.Errorf("the union has not approved it: %w", err)
 	}
+	if lead := order.IssuedAt.Time().Sub(now); lead > 0 {
+		return fmt.Errorf("the order's time is %s ahead of this validator's clock; correct the clocks, and write a new order",
+			lead.Round(time.Millisecond))
+	}
 	if a.fetcher.mirrored.hasCertificates() {
 		return errors.New("a certified block is missing: the signer directory holds a certificate above this validator's blocks")
 	}
@@ -96,6 +100,10 @@ func (a *application) CheckRestart(now time.Time) error {
 		return err
 	}
 	head := a.chain.State().Head()
+	if blockTime := head.Header.Time; order.IssuedAt < blockTime && blockTime.Time().Before(now) {
+		return fmt.Errorf("the order's time is %s before that of its block; correct the clocks, and write a new order",
+			blockTime.Time().Sub(order.IssuedAt.Time()).Round(time.Millisecond))
+	}
 	var firstErr error
 	for index := range head.Channels { // The requests to all shards run at once.
 		if shard := protocol.ShardID(index); shard != head.Header.Shard {

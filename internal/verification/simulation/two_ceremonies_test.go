@@ -82,3 +82,38 @@ func TestBothShardsContinueIfTheLostNodeReturnsAfterBothCeremonies(t *testing.T)
 	requireCreditedOutbox(t, s, destination, minBurstSize)
 	requireCreditedOutbox(t, destination, s, 1)
 }
+
+// The validators have credited no header since their snapshots, and the first shard is unreachable.
+func TestStalledShardOfAnOldOrderResumesFromSnapshotsWithoutThatOrdersShard(t *testing.T) {
+	for name, hasOwnCeremony := range map[string]bool{"own ceremony": true, "never stalled": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startQuietWorld(t, 18, 24*time.Hour)
+			s.plan.maxCatchUpBytes = 1
+			destination := s.shards[1]
+			emptied := destination.validators[2:]
+			if hasOwnCeremony {
+				emptied = destination.validators
+				s.declareLogsRestored()
+			} else {
+				backUpHosts(s.validators...)
+				restoreDisks(s.validators...)
+				s.RunFor(5 * time.Second)
+			}
+			s.startCeremony(destination.id)
+			if s.RunFor(4 * time.Second); hasOwnCeremony {
+				destination.startCeremony()
+			}
+			s.requireProgress(t, destination.validators...)
+			s.injectIsolation(disasterPeriod)
+			s.RunFor(20 * time.Second)
+			for _, h := range emptied {
+				h.restartOrder = nil
+				h.restartProcess(time.Second)
+				h.loseDisk(diskEmptyData)
+				require.NoError(t, h.disk.memory.RemoveAll(mirrorDirectory))
+			}
+			s.requireProgress(t, destination.validators...)
+		})
+	}
+}
