@@ -93,7 +93,8 @@ func (c *Checker) ListRestartedShards(blockTime protocol.Timestamp) (shards []pr
 // mayHoldRevertedCredit cannot rely on blockTime alone, which can be ahead of the order of record. It also needs hasInboxProof, or this
 // validator's recovery, which needs a block that a quorum has voted for since its start.
 func (c *Checker) mayHoldRevertedCredit(record *orderRecord, blockTime protocol.Timestamp) bool {
-	return (blockTime < record.IssuedAt || !(c.hasInboxProof(record) || c.config.IsRecovered())) && !record.isRevoked()
+	isProved := c.hasInboxProof(record) || c.config.IsRecovered()
+	return (blockTime < record.IssuedAt || !isProved) && !record.isRevoked()
 }
 
 // hasInboxProof reports whether another shard's order, which names this one as stalled, is known to have reverted none of its credits.
