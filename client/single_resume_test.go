@@ -69,6 +69,7 @@ func TestStoredFeeOfAnOverdueEpochIsTheLimitIfItsReadOutlastsTheStall(t *testing
 	runOnNetwork(t, ledgertest.Options{EpochDuration: time.Minute, Fee: 2}, func(_ *testing.T, n *mockNetwork) {
 		wallet := n.newPhone()
 		wallet.settlePayment(0)
+		n.scheduleFee(1) // An unchanged fee would be the limit in any epoch.
 		n.shards[0].stallFor(100 * time.Second)
 		time.Sleep(80 * time.Second)
 		n.shards[0].setFaults(&gatewayFault{isPaused: true})

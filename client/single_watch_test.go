@@ -108,3 +108,22 @@ func TestPhoneMovesEarlyOnlyOnceIfAllGatewaysAreFull(t *testing.T) {
 		require.EqualValues(t, 1+1+1, cost.requestCount) // The second release is followed by at least 7 s.
 	})
 }
+
+func TestReplayedStallProofDoesNotCloseTheRequestThatFollowsTheWatch(t *testing.T) {
+	runWithPhone(t, func(t *testing.T, n *mockNetwork, wallet *phone) {
+		const stall, resultDelay = 5500 * time.Millisecond, 1500 * time.Millisecond
+		n.shards[0].setFaults(&gatewayFault{
+			reportInterval: time.Second, isWithholding: true, replaysStallProof: true, resultDelay: resultDelay,
+		})
+		n.shards[0].stallFor(stall)
+		time.AfterFunc(100*time.Millisecond, func() {
+			for _, gateway := range n.shards[0].gateways {
+				if gateway.openRequestCount.Load() == 0 {
+					gateway.fault.Store(&gatewayFault{resultDelay: resultDelay})
+				}
+			}
+		})
+		_, cost := wallet.settlePayment(0)
+		require.Less(t, cost.duration-stall, 2*time.Second+2*resultDelay) // The watch and the request each take resultDelay.
+	})
+}

@@ -72,6 +72,6 @@ A second model, which wrote none of these changes either, read them from 48128eb
 
 A script searched the 409 new test functions at d12d1b6 for bodies without an assertion, and for sleeps, timeouts and measurements in real time. It did not follow helpers or search the browser's tests.
 
-- Seven have no assertion of their own. The three of them that were read assert through helpers, and the other four delegate to shared scenarios. `TestBalanceAfterShardRestartHasSettledPayment` accepts any error, so it can pass without reading a balance.
+- Seven have no assertion of their own. The three of them that were read assert through helpers, and the other four delegate to shared scenarios. `TestBalanceAfterShardRestartHasSettledPayment` accepted any error. It now requires the gateways' refusal and then the balance, and failed 3 of 3 runs without its fix.
 - Eleven tests in real time, among them `TestAuditFindsDamagedReceipts`, ran 10 times each, in eight concurrent processes on three cores. None failed.
 - Two depend on the machine's speed. `TestExternalSlowArchiveServesOldPaymentsAndDelaysNoNewOne`, which was not run, asserts the promised 3 s. `TestGatewayKeepsPayingWithoutRoomForAWholeSegment` needs 10,000 payments within a minute, and took at most 12 s.

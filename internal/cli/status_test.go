@@ -7,6 +7,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -47,11 +48,24 @@ func TestBalanceAfterShardRestartHasSettledPayment(t *testing.T) {
 		time.Sleep(500 * time.Millisecond)
 		startNodes(returning...)
 		time.Sleep(2500 * time.Millisecond)
-		stdout, _, err := user.tryCommand("wallet", "balance", "--wallet", "payee.key", "--state", t.TempDir(), "--timeout", "3s", "--json")
-		if err == nil {
-			require.Contains(t, stdout, fmt.Sprintf(`"balance":"%d"`, trial))
+		// readBalance repeats the read until it has a current balance, or its output matches acceptedError.
+		readBalance := func(acceptedError string) {
+			for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+				stdout, stderr, err := user.tryCommand(
+					"wallet", "balance", "--wallet", "payee.key", "--state", t.TempDir(), "--timeout", "3s", "--json")
+				if err == nil && !strings.Contains(stdout, `"stale":true`) {
+					require.Contains(t, stdout, fmt.Sprintf(`"balance":"%d"`, trial))
+					return
+				}
+				if acceptedError != "" && regexp.MustCompile(acceptedError).MatchString(stdout+stderr) {
+					return
+				}
+				require.True(t, time.Now().Before(deadline), "no balance: %s%s", stdout, stderr)
+			}
 		}
+		readBalance("no recent block|stale")
 		startNodes(absent...)
+		readBalance("")
 	}
 }
 
