@@ -9,6 +9,6 @@
 - **After an independent test of the fix:** a word such as "den" separated a weekday from its date, so a misread row was paid again. Such words now continue a date. A row counts as the misreading of a debit only in a
   follow-up or a refused file.
 - **Open:** `INV-101-1` is still refused after a single payment of `INV-100-1` with the same recipient and amount (`TestKnownIssueSimilarReferenceIsRefused`). Version 2 misread workbooks and wrote no record, so its rows
-  look like single payments, and dropping the comparison would pay them again.
+  look like single payments, and dropping the comparison would pay them again. A time bound does not help: on a new network of version 4, the released version 2 still paid a cell that displays `INV-101-1` as `INV-100-1`.
 - **A misread reference that a follow-up paid** was not compared, because its debit lies inside a batch of version 4, so the displayed text was paid again. The record of a follow-up now has `/` before its ID, and its debits
   are compared (`TestMisreadAndDisplayedReferencesAreDuplicates`).

@@ -270,3 +270,15 @@ func TestWithdrawalSkipsNoKey(t *testing.T) {
 	ledger.setStatus(client.StatusSettled)
 	requireRun(t, vfs.NewMem(), file, ledger, payout.Options{}, 0, "")
 }
+
+func TestJournalOfRevertedRowsIsRefused(t *testing.T) {
+	for _, keepsCommitment := range []bool{false, true} {
+		disk, may, restored := vfs.NewMem(), newFile("may", 2), newMockLedger()
+		requireRun(t, disk, may, newMockLedger(), payout.Options{}, 2, "")
+		if keepsCommitment {
+			interruptRun(t, may, restored, payout.Options{})
+		}
+		requireRun(t, disk, may, restored, payout.Options{}, 0, "Move the directory /state away")
+		requireRun(t, vfs.NewMem(), may, restored, payout.Options{}, 2, "")
+	}
+}

@@ -139,6 +139,9 @@ func (r *runner) startRun(ctx context.Context) (indexes []int, err error) {
 		return nil, fmt.Errorf("read the payer's balance: %w", err)
 	}
 	r.blockTime, r.balanceReadAt = balance.Header.Time, time.Now()
+	if err := r.checkJournalKeys(ctx); err != nil {
+		return nil, err
+	}
 	if err := r.readCommitment(ctx); err != nil {
 		return nil, err
 	}

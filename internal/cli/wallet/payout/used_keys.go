@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/protocol"
 )
 
 // refreshStates gives each row at indexes the result of its newest used key, and returns the indexes of the rows that it has read.
@@ -41,6 +42,27 @@ func (r *runner) refreshStates(ctx context.Context, indexes []int) (readIndexes 
 		indexes = slices.DeleteFunc(usedIndexes, func(index int) bool { return !journal.states[index].hasFailed() })
 	}
 	return readIndexes, nil
+}
+
+// checkJournalKeys fails if the journal has a receipt whose key the account has not used, because a restart ceremony has reverted it.
+func (r *runner) checkJournalKeys(ctx context.Context) error {
+	journal := r.journal
+	var keys []string
+	if journal.commitment != nil {
+		keys = append(keys, deriveCommitmentKey(journal.batchName))
+	}
+	for index := range journal.states {
+		if state := &journal.states[index]; state.Nonce > protocol.KeyedNonceBase {
+			keys = append(keys, state.deriveKey(journal.batchName, state.attempt))
+		}
+	}
+	isUsed, err := r.listUsedKeys(ctx, keys)
+	if err != nil || !slices.Contains(isUsed, false) {
+		return err
+	}
+	return fmt.Errorf("this host has results of batch %q that the ledger lacks, as after a restart ceremony that reverted them, "+
+		"and this run paid nothing.\nMove the directory %s away, and run the same command again, which pays no row twice",
+		journal.batchName, journal.catalog.directory)
 }
 
 func (r *runner) listUsedKeys(ctx context.Context, keys []string) ([]bool, error) {
