@@ -12,16 +12,16 @@ import (
 	"github.com/nalora/nalora/internal/testnet/devnet"
 )
 
-var dataLossTrialCount = flag.Uint64("data-loss-trials", 1, "TestDataLossTrials runs the seeds from 1 to this one")
+var dataLossTrialCount = flag.Uint64("data-loss-trials", 1, "TestDataLossTrials runs this many seeds")
 
 // TestDataLossTrials kills the validators of a shard under load and deletes all their data directories. The shard must resume
 // without an operator, and revert nothing.
 func TestDataLossTrials(t *testing.T) {
 	t.Setenv(programVariable, "1")
 	for index := range *dataLossTrialCount {
-		t.Run(strconv.FormatUint(index+1, 10), func(t *testing.T) {
+		t.Run(strconv.FormatUint(*firstTrialSeed+index, 10), func(t *testing.T) {
 			t.Parallel()
-			trial := startCeremonyTrial(t, index+1)
+			trial := startCeremonyTrial(t, *firstTrialSeed+index)
 			stopLoad := trial.startLoad()
 			trial.sleepBetween(time.Second, 2*time.Second)
 			for _, node := range trial.validators {

@@ -32,7 +32,8 @@ import (
 )
 
 var (
-	ceremonyTrialCount = flag.Uint64("ceremony-trials", 1, "TestCeremonyTrials runs the seeds from 1 to this one")
+	ceremonyTrialCount = flag.Uint64("ceremony-trials", 1, "TestCeremonyTrials runs this many seeds")
+	firstTrialSeed     = flag.Uint64("first-trial-seed", 1, "the seed of the first ceremony or data loss trial")
 	trialEpochDuration = flag.Duration("trial-epoch-duration", 0, "the epoch duration of every trial; by default 3s and 24h in turn")
 )
 
@@ -63,9 +64,9 @@ type ceremonyTrial struct {
 func TestCeremonyTrials(t *testing.T) {
 	t.Setenv(programVariable, "1")
 	for index := range *ceremonyTrialCount {
-		t.Run(strconv.FormatUint(index+1, 10), func(t *testing.T) {
+		t.Run(strconv.FormatUint(*firstTrialSeed+index, 10), func(t *testing.T) {
 			t.Parallel()
-			trial := startCeremonyTrial(t, index+1)
+			trial := startCeremonyTrial(t, *firstTrialSeed+index)
 			stopLoad := trial.startLoad()
 			trial.sleepBetween(time.Second, 3*time.Second)
 			trial.pauseAndKillShard()

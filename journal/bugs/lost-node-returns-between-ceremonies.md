@@ -49,3 +49,20 @@ The existing comparison of that channel then finds the credit. The position need
 **Cost.** If the stalled shard resumes without a ceremony, a restarted validator of another shard asks again before it accepts that shard's slices, which takes up to a second.
 
 **Test.** `TestLostNodeThatReturnsBetweenTwoCeremoniesCreatesNoMoney` has both cases with the clocks ahead, and they fail without the fix.
+
+## The reverted blocks of the paying shard are ahead of the order
+
+**Found by** looking for the mistake of [the order with a wrong time](order-with-a-wrong-time.md) elsewhere, and shown in the simulator at 5e6d2ce. Rank 1. It was not run on real processes.
+
+**How it showed.** The paying shard's clocks were 20 s ahead in the reverted blocks. The stalled shard's lost validator returned with their credits, and brought the complete vote logs back to a third. That shard continued,
+and the paying shard credited its later blocks.
+
+**Cause.** A credited header that skips the order's view and is newer than the order counted as proof that the paying shard had resumed without it. That revoked the order, and with it every guard above.
+
+**Fix.** A shard that the order names as stalled accepts that proof only once it has stored a revocation by the paying shard's members, or by a third of its own.
+By reading, a lost node of the paying shard could also have supplied the outbox proof from an abandoned later epoch. Such a proof is now judged by its view alone.
+
+**Cost.** Such a shard asks for the revocation of an unused order once, as a recovered validator already did.
+
+**Test.** `TestLostNodeThatReturnsBetweenTwoCeremoniesCreatesNoMoney` now sets either shard's clocks ahead, and one case fails without the fix. The validators must fetch the returned blocks, since a snapshot holds no credited header.
+`TestOutboxProofOfAnAbandonedEpochIsIgnoredWhateverItsTime` covers the proof.

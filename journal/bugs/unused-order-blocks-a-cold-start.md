@@ -11,7 +11,8 @@
 **After a snapshot.** Reading, and then the simulator at d5cf291, showed that validators which had installed a snapshot still waited for the order's shard, however old the order was: they had no credited header. A later ceremony of their own shard,
 which the registry records, now counts as a proof, and so do members with a third of the stake that have one. Both cases of `TestStalledShardOfAnOldOrderResumesFromSnapshotsWithoutThatOrdersShard` failed before.
 
-**Limit, by reading.** If the shard has had no ceremony since, and over 2/3 of its stake has lost `data/`, it still needs the order's shard.
+**Left open.** If the shard has had no ceremony since, and over 2/3 of its stake has lost `data/`, it still needs the order's shard: `TestKnownIssueEmptiedShardWaitsForAnOrdersShard`. Storing the proof in `signer/`
+was rejected, because it holds for one chain, and such a shard can take another from a lost node.
 
 **A gap.** The same test then showed that a validator with a new `signer/` learns the order from its peers, but not the revocation. A recovered validator now asks for it until it has either proof:
 `TestRecoveredValidatorAsksForTheRevocationOfAnOrderThatNamesItsShard`, and the finder's second script.

@@ -55,14 +55,10 @@ func (c *Checker) IsAbandoned(source *protocol.CertifiedHeader) bool {
 	})
 }
 
-// isReverted reports whether a recorded restart order skips the view of source.
+// isReverted reports whether a recorded restart order, unless it is revoked, reverts the block of source. Its time proves nothing.
 func (c *Checker) isReverted(source *protocol.CertifiedHeader) bool {
-	return c.matchOrders(source.Certificate.Vote.Shard, func(record *orderRecord) bool { return record.revertsBlock(source) })
-}
-
-func (r *orderRecord) revertsBlock(source *protocol.CertifiedHeader) bool {
 	vote := &source.Certificate.Vote
-	return r.precedesRestart(source) && (vote.Epoch > r.Epoch || vote.View > r.BlockView) && vote.HeaderHash != r.BlockHash
+	return c.matchOrders(vote.Shard, func(record *orderRecord) bool { return record.Shard == vote.Shard && record.abandonsVote(vote) })
 }
 
 // isClosingAbandoned reports whether a recorded order reverts the epoch change of closing, which this node's chain has not accepted.
@@ -156,8 +152,12 @@ func (r *orderRecord) isBypassedBy(last *protocol.CertifiedHeader) bool {
 }
 
 // revokeCreditedOrders finds the orders of other shards that a credited header has bypassed. That needs no response of their members.
+// A shard that an order names as stalled may have credited an abandoned header, whose time can be ahead of the order.
 func (c *Checker) revokeCreditedOrders() {
 	for _, record := range c.orders {
+		if slices.Contains(record.StalledShards, c.shard) && !record.isRevocationSaved {
+			continue
+		}
 		if newest := c.credited[record.Shard]; record.isBypassedBy(newest) && newest.Header.Time >= record.IssuedAt {
 			record.revocations[record.Shard].isProved = true
 		}

@@ -82,3 +82,19 @@ func TestWitnessOfAnAbandonedEpochIsIgnored(t *testing.T) {
 		require.Equal(t, !isOrderSigned, isObserved)
 	}
 }
+
+// A lost node of the order's shard could otherwise prove a reverted credit.
+func TestOutboxProofOfAnAbandonedEpochIsIgnoredWhateverItsTime(t *testing.T) {
+	f := newFixture(t, 2)
+	order := f.buildOrderAt(1)
+	order.Shard = 1
+	record := newOrderRecord(order)
+	f.checker.orders = append(f.checker.orders, record)
+	proof := new(OutboxProof)
+	proof.Source.Header = protocol.Header{Shard: 1, Epoch: 1, Time: order.IssuedAt + 1}
+	f.checker.outboxQueries[1].proof = proof
+	for view, isAccepted := range map[uint64]bool{1: false, record.view: true} {
+		proof.Source.Certificate.Vote = protocol.Vote{Shard: 1, Epoch: 1, View: view}
+		require.Equal(t, isAccepted, f.checker.GetOutboxProof(1) != nil)
+	}
+}

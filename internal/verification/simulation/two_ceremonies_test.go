@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,9 +11,9 @@ import (
 )
 
 // revertDebitsThatOneNodeHasCredited rolls both shards back, apart from lost and the lagging validators of the second shard. s then
-// holds its ceremony, and its outbox grows beyond its former size. The second shard's clocks are ahead by clockOffset in the lost blocks.
+// holds its ceremony, and its outbox grows beyond its former size. The clocks of fastShards are ahead in the lost blocks.
 func (s *shard) revertDebitsThatOneNodeHasCredited(
-	t *testing.T, clockOffset time.Duration, lost *host, lagging ...*host,
+	t *testing.T, fastShards []int, lost *host, lagging ...*host,
 ) (reconnectNode func()) {
 	t.Helper()
 	destination := s.shards[1]
@@ -22,8 +23,11 @@ func (s *shard) revertDebitsThatOneNodeHasCredited(
 	reconnectLagging := s.disconnectHosts(lagging...)
 	s.RunFor(100 * time.Millisecond)
 	backUpHosts(restored...)
-	destination.setClockOffset(clockOffset)
+	for _, index := range fastShards {
+		s.shards[index].setClockOffset([]time.Duration{20 * time.Second, time.Hour}[index]) // The first shard's transfers must not expire.
+	}
 	s.RunFor(4 * time.Second)
+	s.setClockOffset(0)
 	destination.setClockOffset(0)
 	reconnectNode = s.disconnectHosts(lost)
 	restoreDisks(restored...)
@@ -46,13 +50,16 @@ func TestLostNodeThatReturnsBetweenTwoCeremoniesCreatesNoMoney(t *testing.T) {
 		"ceremony":            func(s *shard) (*host, []*host) { return s.gateways[0], nil },
 		"complete logs again": func(s *shard) (*host, []*host) { return s.validators[3], s.validators[2:3] },
 	} {
-		for _, clockOffset := range []time.Duration{0, time.Hour} {
-			t.Run(name+", clocks ahead by "+clockOffset.String(), func(t *testing.T) {
+		for _, fastShards := range [][]int{nil, {0}, {1}} {
+			t.Run(fmt.Sprint(name, ", clocks ahead in shards ", fastShards), func(t *testing.T) {
 				t.Parallel()
 				s := startQuietWorld(t, 18, 24*time.Hour)
 				destination := s.shards[1]
+				if slices.Contains(fastShards, 0) {
+					s.plan.maxCatchUpBytes = 1 << 30 // Unlike a snapshot, the returned blocks show the headers that they have credited.
+				}
 				lost, lagging := selectHosts(destination)
-				reconnectNode := s.revertDebitsThatOneNodeHasCredited(t, clockOffset, lost, lagging...)
+				reconnectNode := s.revertDebitsThatOneNodeHasCredited(t, fastShards, lost, lagging...)
 				inbox, lostHeight := s.validators[0].getChannel(destination.id).Inbox, lost.getHeight()
 				require.Less(t, inbox.Size, lost.getChannel(s.id).Outbox.Size)
 				reconnectNode()
@@ -74,7 +81,7 @@ func TestBothShardsContinueIfTheLostNodeReturnsAfterBothCeremonies(t *testing.T)
 	t.Parallel()
 	s := startQuietWorld(t, 18, 24*time.Hour)
 	destination := s.shards[1]
-	reconnectNode := s.revertDebitsThatOneNodeHasCredited(t, 0, destination.validators[3])
+	reconnectNode := s.revertDebitsThatOneNodeHasCredited(t, nil, destination.validators[3])
 	destination.startCeremony()
 	s.RunFor(3 * time.Second)
 	reconnectNode()
@@ -83,37 +90,41 @@ func TestBothShardsContinueIfTheLostNodeReturnsAfterBothCeremonies(t *testing.T)
 	requireCreditedOutbox(t, destination, s, 1)
 }
 
-// The validators have credited no header since their snapshots, and the first shard is unreachable.
+// emptyStalledShardOfAnOldOrder holds a ceremony of s that names the second shard as stalled, and cuts s off. The first emptiedCount
+// validators of the second shard then start with only their vote logs, and install snapshots, which hold no credited header.
+func (s *shard) emptyStalledShardOfAnOldOrder(t *testing.T, hasOwnCeremony bool, emptiedCount int) {
+	t.Helper()
+	s.plan.maxCatchUpBytes = 1
+	destination := s.shards[1]
+	if hasOwnCeremony {
+		s.declareLogsRestored()
+	} else {
+		backUpHosts(s.validators...)
+		restoreDisks(s.validators...)
+		s.RunFor(5 * time.Second)
+	}
+	s.startCeremony(destination.id)
+	if s.RunFor(4 * time.Second); hasOwnCeremony {
+		destination.startCeremony()
+	}
+	s.requireProgress(t, destination.validators...)
+	s.injectIsolation(disasterPeriod)
+	s.RunFor(20 * time.Second)
+	for _, h := range destination.validators[:emptiedCount] {
+		h.restartOrder = nil
+		h.restartProcess(time.Second)
+		h.loseDisk(diskEmptyData)
+		require.NoError(t, h.disk.memory.RemoveAll(mirrorDirectory))
+	}
+}
+
 func TestStalledShardOfAnOldOrderResumesFromSnapshotsWithoutThatOrdersShard(t *testing.T) {
-	for name, hasOwnCeremony := range map[string]bool{"own ceremony": true, "never stalled": false} {
+	for name, emptiedCount := range map[string]int{"own ceremony": 4, "never stalled": 2} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := startQuietWorld(t, 18, 24*time.Hour)
-			s.plan.maxCatchUpBytes = 1
-			destination := s.shards[1]
-			emptied := destination.validators[2:]
-			if hasOwnCeremony {
-				emptied = destination.validators
-				s.declareLogsRestored()
-			} else {
-				backUpHosts(s.validators...)
-				restoreDisks(s.validators...)
-				s.RunFor(5 * time.Second)
-			}
-			s.startCeremony(destination.id)
-			if s.RunFor(4 * time.Second); hasOwnCeremony {
-				destination.startCeremony()
-			}
-			s.requireProgress(t, destination.validators...)
-			s.injectIsolation(disasterPeriod)
-			s.RunFor(20 * time.Second)
-			for _, h := range emptied {
-				h.restartOrder = nil
-				h.restartProcess(time.Second)
-				h.loseDisk(diskEmptyData)
-				require.NoError(t, h.disk.memory.RemoveAll(mirrorDirectory))
-			}
-			s.requireProgress(t, destination.validators...)
+			s.emptyStalledShardOfAnOldOrder(t, name == "own ceremony", emptiedCount)
+			s.requireProgress(t, s.shards[1].validators...)
 		})
 	}
 }
