@@ -46,6 +46,7 @@ type gatewayFault struct {
 	lacksRelay          bool                  // Ends the response to a single transfer after its debit.
 	hasLateCommittee    bool                  // Sends the peer committee with the credit of a single transfer, and not with its debit.
 	lacksKeys           bool                  // Refuses ListPaymentKeys with HISTORY_INCOMPLETE.
+	lacksReceipts       bool                  // Refuses each lookup of a receipt with HISTORY_INCOMPLETE.
 	lacksOldBlocks      bool                  // Refuses a stale point with HISTORY_INCOMPLETE.
 	reportInterval      time.Duration         // If not 0, it separates the stall reports that a single request gets in a stall.
 	claimsStall         bool                  // Sends those reports without a stall too, with a forged proof.
@@ -263,6 +264,9 @@ func (g *mockGateway) WatchCredits(
 }
 
 func (g *mockGateway) proveReceipt(ctx context.Context, findReceipt func() receiptLocation) (proof []byte, err error) {
+	if g.getFault().lacksReceipts {
+		return nil, (&api.Refusal{Code: api.RefusalCode_REFUSAL_CODE_HISTORY_INCOMPLETE}).BuildError()
+	}
 	err = api.NewRefusal(api.RefusalCode_REFUSAL_CODE_NOT_FOUND, "not found").BuildError()
 	g.runLocked(ctx, func() {
 		if location := findReceipt(); location.Receipt != nil {

@@ -60,6 +60,16 @@ func TestKnownIssueFeeReturnsDuringOutage(t *testing.T) {
 	})
 }
 
+func TestKnownIssueExpiredCreditStaysDebited(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		requirePayment(t, n.openHost(), n.newPayment("invoice", 1), client.StatusSettled)
+		n.shards[1].setFaults(&gatewayFault{lacksReceipts: true})
+		result, err := n.openHost().LookUpKey(t.Context(), "invoice")
+		require.NoError(t, err)
+		assert.Equal(knownissue.ExpectFailure(t), client.StatusSettled, result.Status)
+	})
+}
+
 func TestKnownIssueRetiredUnionSignsGatewayList(t *testing.T) {
 	runOnNetwork(t, shortEpochs, func(t *testing.T, n *mockNetwork) {
 		successor := protocol.Union{Threshold: 1, Keys: []protocol.PublicKey{n.DeriveKey("next union").PublicKey()}}

@@ -101,7 +101,7 @@ func (a *Account) lookUpConsumer(ctx context.Context, identity protocol.Transact
 			}, func(receipt *protocol.Receipt) bool { return receipt.Consumes(&identity) })
 		return err
 	})
-	if err != nil && errors.Is(context.Cause(queryCtx), ErrNotFound) {
+	if err != nil && (errors.Is(context.Cause(queryCtx), ErrNotFound) || (isHistoryIncomplete(err) && a.isProvedUnused(ctx, identity))) {
 		err = ErrNotFound
 	}
 	switch {
@@ -115,12 +115,15 @@ func (a *Account) lookUpConsumer(ctx context.Context, identity protocol.Transact
 
 // isProvedUnused reports whether a block that follows the call shows the PaymentKey of identity, or else its Nonce, as unused.
 func (a *Account) isProvedUnused(ctx context.Context, identity protocol.TransactionContent) bool {
+	if identity.Nonce > protocol.KeyedNonceBase { // Nonces has neither those of keys nor those of orders.
+		return false
+	}
 	balance, err := a.AwaitBalance(ctx)
 	if err != nil {
 		return false
 	}
 	if identity.PaymentKey.IsZero() {
-		return identity.Nonce <= protocol.KeyedNonceBase && balance.Account.Nonces.IsUnused(identity.Nonce)
+		return balance.Account.Nonces.IsUnused(identity.Nonce)
 	}
 	if a.SyncKeys(ctx) != nil {
 		return false

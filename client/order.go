@@ -57,7 +57,8 @@ func (a *Account) ExecuteOrder(ctx context.Context, order protocol.Order) (Resul
 	}
 	for id, hasExecuted := protocol.HashValue(&order), submission.Status == StatusSettled; ; {
 		result, err := a.client.LookUpID(ctx, order.Account.Shard, id)
-		if errors.Is(err, ErrNotFound) && !hasExecuted {
+		// Under a retention, gateways cannot state that they lack a receipt.
+		if (errors.Is(err, ErrNotFound) || isHistoryIncomplete(err)) && !hasExecuted {
 			if result = a.explainRejection(ctx, &order, submission); result.Status != StatusDebited {
 				return result, result.Err
 			}

@@ -135,6 +135,7 @@ func buildProgram(t *testing.T) string {
 func TestExternalPageAndPackageOnTheDevnet(t *testing.T) {
 	program := buildProgram(t)
 	t.Run("input", func(t *testing.T) { runScript(t, "input.js") })
+	t.Run("retention", func(t *testing.T) { runScript(t, "retention.js") })
 	t.Run("currency", func(t *testing.T) {
 		t.Parallel()
 		network := startDevnet(t, program, "--currency=EUR", "--currency-decimals=2")

@@ -3,7 +3,9 @@ package cli_test
 import (
 	"crypto/ed25519"
 	"fmt"
+	"net"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,6 +36,13 @@ func checkAgentCommands(t *testing.T, user *terminal, socket string) {
 	user.environment = append(user.environment, "SSH_AUTH_SOCK="+socket)
 	user.writeFile("payroll.csv", fmt.Sprintf("recipient,amount,reference\n%s,20,a\n%[1]s,30,b\n", payee))
 	user.runCommand("pay", "payroll.csv", "--wallet", "firm.key")
+	stoppedAgent, err := net.Listen("unix", filepath.Join(filepath.Dir(socket), "stopped"))
+	require.NoError(t, err)
+	defer stoppedAgent.Close()
+	for _, command := range [][]string{{"pay", "payroll.csv"}, {"proxy"}} {
+		command = append(command, "--wallet", "firm.key", "--agent", stoppedAgent.Addr().String(), "--timeout", "100ms")
+		user.requireFailure("no response from the SSH agent within 100ms", command...)
+	}
 	proxy := user.startProxy("--wallet", user.joinPath("firm.key"))
 	payment := fmt.Sprintf(`{"recipient":%q,"amount":"5"}`, payee)
 	require.Equal(t, "settled", proxy.sendRequest(t, "/v1/payments", "first", payment)["status"])

@@ -138,7 +138,7 @@ func (o *payOptions) payFile(command *cobra.Command, path string) error {
 	if err := o.checkOutputPath(path); err != nil {
 		return err
 	}
-	wallet, err := o.wallet.openWallet(command)
+	wallet, err := o.wallet.openWalletWithin(command, o.run.ProgressTimeout)
 	if err != nil {
 		return err
 	}

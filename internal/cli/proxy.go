@@ -75,7 +75,7 @@ func (o *proxyOptions) runProxy(command *cobra.Command) error {
 	if err != nil || (!address.IP.IsLoopback() && o.certificate.CertificatePath == "") {
 		return fmt.Errorf("--listen is %q, expected a loopback HOST:PORT, or any with --tls-certificate", o.listenAddress)
 	}
-	wallet, err := o.wallet.openWallet(command)
+	wallet, err := o.wallet.openWalletWithin(command, o.timeout)
 	if err != nil {
 		return err
 	}

@@ -73,6 +73,13 @@ func (f *walletFlags) openWallet(command *cobra.Command) (*openedWallet, error) 
 	return f.openWalletWithTimeout(command, func() (context.Context, context.CancelFunc) { return context.WithCancel(command.Context()) })
 }
 
+// openWalletWithin is openWalletWithTimeout for a command that has no overall timeout.
+func (f *walletFlags) openWalletWithin(command *cobra.Command, timeout time.Duration) (*openedWallet, error) {
+	return f.openWalletWithTimeout(command, func() (context.Context, context.CancelFunc) {
+		return context.WithTimeoutCause(command.Context(), timeout, fmt.Errorf("no response from the SSH agent within %s", timeout))
+	})
+}
+
 // openWalletWithTimeout is openWallet with a bound on the request to an SSH agent.
 func (f *walletFlags) openWalletWithTimeout(
 	command *cobra.Command, startTimeout func() (context.Context, context.CancelFunc),

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestUnansweredSignatureRequestFailsOnlyOneCall` in `client`.
+
+**In `pay` and `proxy`.** An independent test at 3628e0fc found that their `--timeout` did not bound that first request. It does now (`TestCommandsSignThroughAgent`).

@@ -44,6 +44,8 @@ export class AccountState {
   /** Consecutive, the newest first. */
   entries: Entry[];
   hasHistoryFailed = false;
+  /** The newest entry that is known to be deleted by the gateways' retention, or 0. */
+  expiredSequence = 0;
   readonly #wallet: Wallet;
   readonly #payer: Payer;
   readonly #snapshotKey: string;
@@ -98,8 +100,11 @@ export class AccountState {
   /** Reads the entries that the verified balance includes and the page lacks, at most the newest pageEntryCount. */
   async readNewEntries(): Promise<void> {
     const [knownSequence, lastSequence] = [this.entries[0]?.sequence ?? 0, this.verified?.balance.entryCount ?? 0];
-    const firstSequence = Math.max(knownSequence, lastSequence - pageEntryCount) + 1;
-    await this.#readEntries(firstSequence, lastSequence, (newer) => (firstSequence === knownSequence + 1 ? [...newer, ...this.entries] : newer));
+    const firstSequence = Math.max(knownSequence, this.expiredSequence, lastSequence - pageEntryCount) + 1;
+    await this.#readEntries(firstSequence, lastSequence, (newer) => {
+      const hasGap = newer.length > 0 && newer.at(-1)?.sequence !== knownSequence + 1;
+      return hasGap ? newer : [...newer, ...this.entries];
+    });
   }
 
   async readOlderEntries(): Promise<void> {
@@ -108,7 +113,8 @@ export class AccountState {
   }
 
   countOlderEntries(): number {
-    return (this.entries.at(-1)?.sequence ?? 1) - 1;
+    const count = (this.entries.at(-1)?.sequence ?? 1) - 1;
+    return count > this.expiredSequence ? count : 0;
   }
 
   async #readEntries(firstSequence: number, lastSequence: number, merge: (read: Entry[]) => Entry[]): Promise<void> {
@@ -117,7 +123,11 @@ export class AccountState {
     }
     this.#isReadingHistory = true;
     try {
-      this.entries = merge((await this.#wallet.listEntries(firstSequence, lastSequence)).reverse());
+      const read = await this.#wallet.listEntries(firstSequence, lastSequence, { skipsExpired: true });
+      if (read.length <= lastSequence - firstSequence) {
+        this.expiredSequence = Math.max(this.expiredSequence, lastSequence - read.length);
+      }
+      this.entries = merge(read.reverse());
       this.hasHistoryFailed = false;
       this.#saveSnapshot();
     } catch (error) {

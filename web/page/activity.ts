@@ -117,8 +117,10 @@ export function renderActivity(wallet: Wallet, account: AccountState, payer: Pay
   const entryCount = account.verified?.balance.entryCount;
   if (account.hasHistoryFailed) {
     showText("history-status", "Part of the history could not be loaded, so this list may be incomplete.", "pending");
-  } else if (entryCount === undefined || entryCount > (account.entries[0]?.sequence ?? 0)) {
+  } else if (entryCount === undefined || entryCount > Math.max(account.entries[0]?.sequence ?? 0, account.expiredSequence)) {
     showText("history-status", rows.length === 0 ? "Loading…" : "");
+  } else if (account.expiredSequence > 0) {
+    showText("history-status", "The network no longer stores older payments.");
   } else {
     showText("history-status", rows.length === 0 ? "No payments yet. Those that you send and receive will appear here." : "");
   }

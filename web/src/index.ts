@@ -104,9 +104,12 @@ export class Wallet {
     return this.#module.formatAmount(String(minorUnits), checkText("code", currency?.code ?? ""), decimals);
   }
 
-  /** Proves 1 to 1,000 consecutive entries of the history, the oldest first. lastSequence is at most Balance.entryCount. */
-  async listEntries(firstSequence: number, lastSequence: number): Promise<Entry[]> {
-    const entries: Entry[] = await this.#callMethod("listEntries", { firstSequence, lastSequence });
+  /**
+   * Proves 1 to 1,000 consecutive entries of the history, the oldest first. lastSequence is at most Balance.entryCount.
+   * With skipsExpired, the result starts after the entries that the retention of every gateway has deleted, and can be empty.
+   */
+  async listEntries(firstSequence: number, lastSequence: number, options?: { skipsExpired?: boolean }): Promise<Entry[]> {
+    const entries: Entry[] = await this.#callMethod("listEntries", { firstSequence, lastSequence, skipsExpired: options?.skipsExpired });
     return entries.map(({ time, amount, fee, balanceChange, ...entry }) => (
       { ...entry, time: new Date(time), amount: BigInt(amount), fee: BigInt(fee), balanceChange: BigInt(balanceChange) }
     ));

@@ -6,8 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"syscall/js"
 
+	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/protocol"
 )
@@ -20,6 +22,8 @@ var errLastEntry = errors.New("the last entry was read")
 type entryRange struct {
 	First uint64 `json:"firstSequence"`
 	Last  uint64 `json:"lastSequence"`
+	// SkipsExpired omits the entries that a retention has deleted.
+	SkipsExpired bool `json:"skipsExpired"`
 }
 
 func (w *wallet) listEntries(ctx context.Context, sequences entryRange, _ func()) (any, error) {
@@ -41,13 +45,28 @@ func (w *wallet) listEntries(ctx context.Context, sequences entryRange, _ func()
 	if err == nil {
 		err = w.account.FollowEntries(ctx, sequences.First-1, visitEntry)
 	}
-	switch {
+	switch refusal, isRefusal := errors.AsType[*client.RefusalError](err); {
+	case sequences.SkipsExpired && isRefusal && refusal.Code == api.RefusalCode_REFUSAL_CODE_HISTORY_INCOMPLETE:
+		return w.listStoredEntries(ctx, sequences)
 	case errors.Is(err, errLastEntry):
 		return entries, nil
 	case errors.Is(err, client.ErrUnknownSequence):
 		return nil, fmt.Errorf("%w: %w", errInvalidInput, err)
 	}
 	return nil, err
+}
+
+// listStoredEntries returns the consecutive entries at the end of sequences that gateways still store.
+func (w *wallet) listStoredEntries(ctx context.Context, sequences entryRange) (any, error) {
+	entriesBySequence, entries := map[uint64]map[string]any{}, []any{}
+	err := w.account.ReadStoredEntries(ctx, sequences.First-1, sequences.Last, func(receipt *protocol.Receipt) {
+		entriesBySequence[receipt.Sequence] = convertEntry(receipt)
+	})
+	for sequence := sequences.Last; entriesBySequence[sequence] != nil; sequence-- {
+		entries = append(entries, entriesBySequence[sequence])
+	}
+	slices.Reverse(entries)
+	return entries, err
 }
 
 // convertEntry returns an Entry of web/src/types.ts.

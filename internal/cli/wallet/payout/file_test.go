@@ -185,6 +185,8 @@ func TestReadFileReadsSelectedColumns(t *testing.T) {
 		{text, "B", "none", "", "", `--amount-column is "none"`},
 		{text, "B", "C", "C", "", "is both the amount and the reference column"},
 		{text, "B", "Salary (USD)", "", "", "the network's is EUR"},
+		{"recipient;amount;reference\n@;12500.00;4711", "", "C", "B", "", `--amount-column selects C ("reference")`},
+		{"recipient;amount;reference\n@;1;4711", "", "reference", "B", "471100 1", ""},
 		{"@,1\n@,2\n", "A", "B", "", "", "no header"},
 		{"Anna,1\n@,2\n", "A", "B", "", "", `--amount-column is "B"`},
 	} {

@@ -255,6 +255,13 @@ func (c *headerCandidate) checkFields() error {
 			return fmt.Errorf("%s is both the %s and the %s column; %s",
 				c.describeField(fieldIndex), c.columns[firstIndex].Names[0], column.Names[0], column.getAdvice())
 		}
+		// Letters that were meant for another layout can select a column of references, which are often numbers.
+		heading := getCell(c.header.cells, fieldIndex)
+		if column.IsAmount && column.Selection == formatColumnName(fieldIndex) &&
+			slices.ContainsFunc(c.columns, func(other Column) bool { return !other.IsAmount && other.isName(heading) }) {
+			return fmt.Errorf("%s selects %s, whose heading names another column; omit the flag, or pass a heading instead of the letter",
+				column.FlagName, c.describeField(fieldIndex))
+		}
 		if column.Selection == "" && !column.CanBeHidden && c.source.sheet.isColumnHidden(fieldIndex) {
 			return fmt.Errorf("the %s column %s is hidden; unhide it, or %s",
 				column.Names[0], c.describeField(fieldIndex), column.getAdvice())
