@@ -12,3 +12,8 @@ Every later list was then refused by one shard.
 **Cost.** A union that changes keys and gateways together needs two lists.
 
 **Test.** `TestWalletFollowsTheUnionsGatewayLists`. The finder's script now stops at that refusal.
+
+## A gateway that missed the previous list
+
+The same test showed that such a gateway refused a correct handover until the next list, because it compared the gateways with its own older ones. Trusting a gap in the sequence numbers would let retired keys
+name any gateways. So it takes the handover once its polls have found it at two operators (`TestGatewayThatMissedAListTakesTheHandoverFromTwoOperators`). Until then, `publish-gateways` still fails at it.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -21,10 +22,22 @@ func (h *Holder) checkAuthority(list *protocol.GatewayList) error {
 	}
 	namesCurrent := func(change protocol.ApprovedDecision) bool { return isCurrent(change.Decision.NextUnion) }
 	if isCurrent(&h.config.Network.Genesis.Union) || slices.ContainsFunc(list.UnionChanges, namesCurrent) ||
-		(namesCurrent(list.Current) && ContainsSameElements(list.Gateways, h.listGateways())) {
+		(namesCurrent(list.Current) && (ContainsSameElements(list.Gateways, h.listGateways()) || h.isServedByOthers(list))) {
 		return nil
 	}
 	return errRetiredUnion
+}
+
+// isServedByOthers reports whether gateways of two operators have adopted list. A gateway that has missed the list before a handover
+// cannot check for itself that the handover changes no gateway. It requires the mutex.
+func (h *Holder) isServedByOthers(list *protocol.GatewayList) bool {
+	hash, operatorCount := protocol.HashValue(&list.Current.Decision), 0
+	for _, polled := range h.polledDecisions {
+		if polled == hash {
+			operatorCount++
+		}
+	}
+	return operatorCount >= lightclient.DefaultWitnesses
 }
 
 // ContainsSameElements compares two slices without repeated elements.

@@ -12,7 +12,39 @@ import (
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/internal/gateway/gatewaylist"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
+
+func TestGatewayThatMissedAListTakesTheHandoverFromTwoOperators(t *testing.T) {
+	for _, operators := range [][]string{{"first", "first"}, {"first", "second"}} {
+		ledger := ledgertest.NewNetwork(ledgertest.Options{ShardCount: 1})
+		current := &protocol.Union{Threshold: 1, Keys: []protocol.PublicKey{ledger.DeriveKey("current union").PublicKey()}}
+		gateways := protocol.Gateways{{URL: "https://other.invalid", Operator: "other"}}
+		handover := protocol.NewGatewayList(ledger.ID, protocol.NewGatewayList(ledger.ID, nil, gateways, nil), gateways, current)
+		handover.Approve(ledger.UnionKeys[0])
+		handover.Approve(ledger.UnionKeys[1])
+		var configured []client.Gateway
+		for _, operator := range operators {
+			server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+				_, _ = writer.Write(codec.Encode(handover))
+			}))
+			defer server.Close()
+			configured = append(configured, client.Gateway{URL: server.URL, Operator: operator})
+		}
+		network, err := client.NewNetwork(ledger.Genesis, configured)
+		require.NoError(t, err)
+		isAdopted := false
+		holder := gatewaylist.Open(gatewaylist.Config{
+			Network: network, Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+			OnChange: func(*protocol.GatewayList) { isAdopted = true }, GetUnion: func() *protocol.Union { return current },
+		})
+		for _, gateway := range configured {
+			require.False(t, isAdopted)
+			_ = holder.PollGateway(t.Context(), gateway)
+		}
+		require.Equal(t, operators[0] != operators[1], isAdopted)
+	}
+}
 
 func TestRetiredUnionKeysCanOnlyHandOver(t *testing.T) {
 	ledger, mux := ledgertest.NewNetwork(ledgertest.Options{ShardCount: 1}), http.NewServeMux()

@@ -53,6 +53,8 @@ type Holder struct {
 	mutex   sync.Mutex // Serializes changes of current.
 	current atomic.Pointer[servedList]
 	isSaved bool // This process has written current to its file.
+	// polledDecisions holds, by operator, the hash of the newer list that one of its gateways served last.
+	polledDecisions map[string]protocol.Hash
 }
 
 type servedList struct {
@@ -63,7 +65,7 @@ type servedList struct {
 
 // Open returns a holder of the newer of the stored list and the network's. Other gateways replace a damaged file.
 func Open(config Config) *Holder {
-	h := &Holder{config: config}
+	h := &Holder{config: config, polledDecisions: map[string]protocol.Hash{}}
 	h.current.Store(&servedList{sequenceText: []string{"0"}})
 	if list := config.Network.GatewayList; list != nil {
 		h.adoptList(list)
@@ -209,13 +211,21 @@ func (h *Holder) PollGateways(ctx context.Context) {
 		if len(gateways) == 0 {
 			continue
 		}
-		url := gateways[rand.N(len(gateways))].URL
-		list, err := FetchList(ctx, url, h.config.Network.ID, held.GetSequence())
-		if list != nil {
-			err = h.acceptList(list)
-		}
-		if err != nil {
-			h.config.Logger.Debug("no gateway list was obtained", "url", url, "error", err)
+		source := gateways[rand.N(len(gateways))]
+		if err := h.PollGateway(ctx, source); err != nil {
+			h.config.Logger.Debug("no gateway list was obtained", "url", source.URL, "error", err)
 		}
 	}
+}
+
+// PollGateway asks source for a newer list, and adopts it if it is acceptable.
+func (h *Holder) PollGateway(ctx context.Context, source protocol.Gateway) error {
+	list, err := FetchList(ctx, source.URL, h.config.Network.ID, h.current.Load().list.GetSequence())
+	if list == nil {
+		return err
+	}
+	h.mutex.Lock()
+	h.polledDecisions[source.Operator] = protocol.HashValue(&list.Current.Decision)
+	h.mutex.Unlock()
+	return h.acceptList(list)
 }
