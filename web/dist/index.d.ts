@@ -15,8 +15,13 @@ export declare class Wallet {
     getTariff(): Promise<Tariff>;
     /** Is Tariff.formatAmount for a stored currency, so it also works offline. */
     formatAmount(minorUnits: bigint, currency?: Currency): string;
-    /** Proves 1 to 1,000 consecutive entries of the history, the oldest first. lastSequence is at most Balance.entryCount. */
-    listEntries(firstSequence: number, lastSequence: number): Promise<Entry[]>;
+    /**
+     * Proves 1 to 1,000 consecutive entries of the history, the oldest first. lastSequence is at most Balance.entryCount.
+     * With skipsExpired, the result starts after the entries that the retention of every gateway has deleted, and can be empty.
+     */
+    listEntries(firstSequence: number, lastSequence: number, options?: {
+        skipsExpired?: boolean;
+    }): Promise<Entry[]>;
     /** Returns the Entry.keyHash of a payment key, or undefined if the key is invalid. */
     hashKey(key: string): string | undefined;
     /** Returns a random key for a payment that has no name of its own. Store it before paying. */

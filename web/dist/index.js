@@ -864,7 +864,7 @@ var NaloraError = class extends Error {
 var callbackName = "naloraModuleStarted";
 var stallTimeoutMs = 3e4;
 async function openCompressedModule() {
-  const url = new URL("./nalora-cadc3a071d8f86f2.wasm.xz", import.meta.url);
+  const url = new URL("./nalora-f53c5a5d5e1d4860.wasm.xz", import.meta.url);
   if (url.protocol === "file:") {
     const specifier = "node:fs/promises";
     const { readFile } = await import(
@@ -1001,9 +1001,12 @@ var Wallet = class _Wallet {
     }
     return this.#module.formatAmount(String(minorUnits), checkText("code", currency?.code ?? ""), decimals);
   }
-  /** Proves 1 to 1,000 consecutive entries of the history, the oldest first. lastSequence is at most Balance.entryCount. */
-  async listEntries(firstSequence, lastSequence) {
-    const entries = await this.#callMethod("listEntries", { firstSequence, lastSequence });
+  /**
+   * Proves 1 to 1,000 consecutive entries of the history, the oldest first. lastSequence is at most Balance.entryCount.
+   * With skipsExpired, the result starts after the entries that the retention of every gateway has deleted, and can be empty.
+   */
+  async listEntries(firstSequence, lastSequence, options) {
+    const entries = await this.#callMethod("listEntries", { firstSequence, lastSequence, skipsExpired: options?.skipsExpired });
     return entries.map(({ time, amount, fee, balanceChange, ...entry }) => ({ ...entry, time: new Date(time), amount: BigInt(amount), fee: BigInt(fee), balanceChange: BigInt(balanceChange) }));
   }
   /** Returns the Entry.keyHash of a payment key, or undefined if the key is invalid. */
