@@ -26,5 +26,8 @@ The test also showed that a read which had failed before the removal of an aband
 
 **Cost.** The first read of a version 3 object by a process also reads its headers and one proof. A branch with the same time in every block and the same last receipts would pass; only a Byzantine quorum can make one.
 
+**Fourth fix,** found by reading at efbec53. The audit and `--abandoned-branch` have no archiver to remove an abandoned name, so their read of a block failed if such an object overlapped the right one. A read whose headers conflict
+with the chain, or lie above it, now tries the other segments of that height. `TestBlocksBesideAbandonedVersion3ObjectsAreReadWithoutAnArchiver` fails without it. It was not run on real processes.
+
 **Tests.** `TestNewGatewayNeverDeniesAReceiptBecauseOfAnAbandonedVersion3Object`, `TestFailedScrubOfAVersion3NameListsItsSuccessors`,
 `TestBranchesShareAnArchiveWithoutReplacingObjects`, `TestOverlappingVersion3ObjectsOfAnotherBranchAreIgnored` and `TestAbandonedVersion3ObjectsOfStoredHeightsAreSupersededAtOnce`.

@@ -22,20 +22,31 @@ func (a *Archive) findBlockSegment(height uint64) (segment, error) {
 	return found.segment, nil
 }
 
-// readBlockObject calls read with a copy of the segment that has the block at height.
+// readBlockObject calls read with a copy of a segment that has the block at height. An object of format version 3 can be of another
+// branch, and overlap one of this branch until an Archiver has removed its name.
 func (a *Archive) readBlockObject(ctx context.Context, trusted *chain.Chain, height uint64, read func(headerList, *object) error) error {
 	a.setChain(trusted)
 	heights, err := a.findBlockSegment(height)
 	if err != nil {
 		return err
 	}
-	return a.readSegment(ctx, a.blocks, heights, func(source *object) error {
-		headers, err := readHeaders(trusted, heights, source)
-		if err != nil {
+	for failed := []segment{heights}; ; failed = append(failed, heights) {
+		err = a.readSegment(ctx, a.blocks, heights, func(source *object) error {
+			headers, err := readHeaders(trusted, heights, source)
+			if err != nil {
+				return err
+			}
+			return read(headers, source)
+		})
+		if !errors.Is(err, chain.ErrConflict) && !errors.Is(err, chain.ErrUnavailable) {
 			return err
 		}
-		return read(headers, source)
-	})
+		next, isFound := a.blocks.findSegment(height, failed...)
+		if !isFound {
+			return err
+		}
+		heights = next.segment
+	}
 }
 
 // ReadBlock implements chain.Archive. It keeps the last segment in memory, because callers read in order.

@@ -207,14 +207,14 @@ func (c *catalog) findNextBegin(height, defaultHeight uint64) uint64 {
 	return defaultHeight
 }
 
-// findSegment returns the segment with the most copies that contains height.
-func (c *catalog) findSegment(height uint64) (found listedSegment, isFound bool) {
+// findSegment returns the segment with the most copies that contains height, apart from excluded.
+func (c *catalog) findSegment(height uint64, excluded ...segment) (found listedSegment, isFound bool) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	end := sort.Search(len(c.segments), func(index int) bool { return c.segments[index].Begin > height })
 	for index := end - 1; index >= 0 && height-c.segments[index].Begin < maxSegmentBlocks; index-- {
 		listed := listedSegment{c.segments[index], c.listings[index].getCopies()}
-		if height < listed.End && listed.copies.countCopies() > found.copies.countCopies() {
+		if height < listed.End && listed.copies.countCopies() > found.copies.countCopies() && !slices.Contains(excluded, listed.segment) {
 			found, isFound = listed, true
 		}
 	}

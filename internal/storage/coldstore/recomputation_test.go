@@ -74,6 +74,18 @@ func TestOverlappingVersion3ObjectsOfAnotherBranchAreIgnored(t *testing.T) {
 	require.Empty(t, f.archive.receipts.listDoubtful(archivedEnd))
 }
 
+// The audit and --abandoned-branch read the archive without an Archiver, which would remove the abandoned names.
+func TestBlocksBesideAbandonedVersion3ObjectsAreReadWithoutAnArchiver(t *testing.T) {
+	f, first, second := newDirectoryFixture(t)
+	f.requireRelease()
+	f.addAbandonedVersion3Objects(700*time.Millisecond, first, second)
+	for _, result := range f.Reference.Results[1:archivedEnd] {
+		block, err := New(t.Context(), f.archive.config).ReadBlock(f.Chain, result.Block.Header.Height)
+		require.NoError(t, err)
+		require.Equal(t, result.Block.Header, block.Header)
+	}
+}
+
 func TestAbandonedVersion3ObjectsOfStoredHeightsAreSupersededAtOnce(t *testing.T) {
 	f, first, second := newDirectoryFixture(t)
 	f.addAbandonedVersion3Objects(time.Second, first, second)
