@@ -87,3 +87,11 @@
   The summary now includes the fee of the run's record.
 - **Cost:** one fee for each such run, and 30 minutes for batches that cannot see the first record.
 - **Tests:** `TestIgnoredBatchDoesNotResumeBesideBatchOfVersion3`, `TestRetryOfOldBatchBlocksOthersOnlyWhileItCanPay`.
+
+## Two unfinished batches refused each other
+
+- **Found by** an independent test of payouts at 3628e0fc.
+- **Symptom:** on a host that knew the rows of neither, an old batch waited for a later one, and that waited for the old one's repeated record.
+- **Fix:** a run that ignores no batch marks its repeated record with `=`. Its window has every later record, and it waits for those, so they do not wait for it.
+- **Remains:** a later batch that has sent no row still waits for the old one's first record. `--withdraw` ends that.
+- **Tests:** `TestUnfinishedBatchesDoNotRefuseEachOther`, `TestOldBatchThatIgnoresALaterOneIsAwaited`.

@@ -29,6 +29,8 @@ const (
 	overtakingSuffix = " +"
 	// temporarySuffix replaces it in a record that no closing key ends, and that lasts for temporaryRecordLifetime instead.
 	temporarySuffix = " *"
+	// repetitionSuffix replaces it in the record of a resumed run that ignores no batch, and so waits for all that precede the record.
+	repetitionSuffix = " ="
 	// followUpSeparator replaces the space before the ID of a follow-up, whose references an earlier version may have misread.
 	followUpSeparator = "/"
 )
@@ -56,7 +58,8 @@ func (c *commitment) getRowsText() string { return c.reference[:min(len(c.refere
 // getID returns "" for a batch that an earlier version has started.
 func (c *commitment) getID() string {
 	_, id, _ := strings.Cut(strings.Replace(c.reference[len(c.getRowsText()):], followUpSeparator, " ", 1), " ")
-	return strings.TrimSuffix(strings.TrimSuffix(id, overtakingSuffix), temporarySuffix)
+	id, _, _ = strings.Cut(id, " ") // Each suffix starts with a space.
+	return id
 }
 
 func (c *commitment) isFollowUp() bool { return strings.Contains(c.reference, followUpSeparator) }

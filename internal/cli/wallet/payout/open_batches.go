@@ -103,7 +103,7 @@ func (f *duplicateFinder) findOpenBatch(ignoredIDs []string, blockTime protocol.
 		if isEarlier {
 			return !isAccepted || (lacksID && other.getID() != "")
 		}
-		return f.isResumed && (other.isOvertaking() || (lacksID && other.getID() != "") ||
+		return f.isResumed && !other.isRepetition() && (other.isOvertaking() || (lacksID && other.getID() != "") ||
 			f.mayBeOutsideWindow(other.time, other.sequence))
 	}) {
 		if id := other.getDisplayedID(); ValidateBatchID(id) != nil || slices.Contains(ignoredIDs, id) || f.isDisjoint[name] {

@@ -241,7 +241,7 @@ func interruptRun(t *testing.T, file *payout.File, ledger *mockLedger, options p
 	ledger.setStatus(client.StatusUnknown)
 	requireRun(t, vfs.NewMem(), file, ledger, options, 0, "")
 	ledger.setStatus(client.StatusSettled)
-	return regexp.MustCompile(` (\w{16})( \+)?$`).FindStringSubmatch(string(ledger.entries[len(ledger.entries)-1].Reference))[1]
+	return regexp.MustCompile(` (\w{16})( [+=])?$`).FindStringSubmatch(string(ledger.entries[len(ledger.entries)-1].Reference))[1]
 }
 
 func TestBatchThatIgnoresAnotherAfterItsRecordIsAwaited(t *testing.T) {
@@ -355,5 +355,40 @@ func TestWaitForAnotherBatchOutlastsAStall(t *testing.T) {
 		executeRow := commitAsVersion3(t, buildFile("may", "1 power"), ledger)
 		time.AfterFunc(30*time.Second, func() { executeRow(0, client.StatusSettled) })
 		require.NoError(t, runWithPayer(t, buildFile("june", "5 rent"), stallingPayer{ledger, time.Now().Add(time.Second)}, time.Hour))
+	})
+}
+
+func TestUnfinishedBatchesDoNotRefuseEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, ledger := vfs.NewMem(), newMockLedger()
+		monday, tuesday := buildFile("monday", "1 power", "2 water"), buildFile("tuesday", "3 rent", "4 gas")
+		for index, file := range []*payout.File{monday, tuesday, monday} {
+			ledger.setStatus([]client.Status{client.StatusSettled, client.StatusRefused}[index/2])
+			ledger.beforeReply = func() error {
+				ledger.setStatus(client.StatusRefused)
+				return nil
+			}
+			requireRun(t, disk, file, ledger, payout.Options{}, 1-index/2, "")
+			time.Sleep(24 * time.Hour)
+		}
+		ledger.beforeReply = func() error { return nil }
+		ledger.setStatus(client.StatusSettled)
+		requireRun(t, vfs.NewMem(), monday, ledger, payout.Options{}, 0, unfinishedBatch)
+		requireRun(t, vfs.NewMem(), tuesday, ledger, payout.Options{}, 1, "")
+		requireRun(t, vfs.NewMem(), monday, ledger, payout.Options{}, 1, "")
+	})
+}
+
+func TestOldBatchThatIgnoresALaterOneIsAwaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger, may, june := newMockLedger(), buildFile("may", "1 power", "5 rent"), buildFile("june", "2 water", "5 rent")
+		interruptRun(t, may, ledger, payout.Options{})
+		time.Sleep(24 * time.Hour)
+		ledger.beforeReply = func() error { return errCrash }
+		requireRun(t, vfs.NewMem(), june, ledger, payout.Options{AllowDuplicates: true}, 1, "crash")
+		ledger.beforeReply = func() error { return nil }
+		juneID := regexp.MustCompile(`\w+$`).FindString(string(ledger.entries[1].Reference))
+		interruptRun(t, may, ledger, payout.Options{IgnoredBatchIDs: []string{juneID}})
+		requireRun(t, vfs.NewMem(), june, ledger, payout.Options{}, 0, unfinishedBatch)
 	})
 }

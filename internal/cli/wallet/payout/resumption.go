@@ -11,7 +11,7 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// A resumed batch repeats its commitment, with overtakingSuffix, if other batches would otherwise not wait for it: its newest record
+// A resumed batch repeats its commitment, with a suffix, if other batches would otherwise not wait for it: its newest record
 // may have left their duplicate window, or precedes a batch that the run ignores.
 
 // temporaryRecordLifetime covers the wait for an ignored batch and the payment of MaxRows rows. Changing it would let batches overlap.
@@ -19,8 +19,10 @@ const temporaryRecordLifetime = 30 * time.Minute
 
 func (c *commitment) isTemporary() bool { return strings.HasSuffix(c.reference, temporarySuffix) }
 
+func (c *commitment) isRepetition() bool { return strings.HasSuffix(c.reference, repetitionSuffix) }
+
 func (c *commitment) isOvertaking() bool {
-	return strings.HasSuffix(c.reference, overtakingSuffix) || c.isTemporary()
+	return strings.HasSuffix(c.reference, overtakingSuffix) || c.isTemporary() || c.isRepetition()
 }
 
 // hasUnusedClosingKey reports whether a later receipt will show other batches that the journal's batch has finished.
@@ -68,7 +70,8 @@ func (r *runner) needsResumptionRecord() bool {
 	}
 	var overtakingSequence, ignoredSequence uint64
 	for _, record := range finder.batches.commitments {
-		if isOwn := record.isOfSameBatch(own); isOwn && record.isOvertaking() && r.hasUnusedClosingKey() {
+		if isOwn := record.isOfSameBatch(own); isOwn && record.isOvertaking() && !record.isRepetition() &&
+			r.hasUnusedClosingKey() {
 			overtakingSequence = max(overtakingSequence, record.sequence)
 		} else if !isOwn && slices.Contains(r.IgnoredBatchIDs, record.getDisplayedID()) {
 			ignoredSequence = max(ignoredSequence, record.sequence)
@@ -79,9 +82,11 @@ func (r *runner) needsResumptionRecord() bool {
 
 // recordResumption repeats the commitment, and extends the search for duplicates to the new record.
 func (r *runner) recordResumption(ctx context.Context) error {
-	suffix := temporarySuffix
-	if r.hasUnusedClosingKey() {
-		suffix = overtakingSuffix
+	suffix := overtakingSuffix
+	if !r.hasUnusedClosingKey() {
+		suffix = temporarySuffix
+	} else if len(r.IgnoredBatchIDs) == 0 {
+		suffix = repetitionSuffix
 	}
 	r.watchdog.reset()
 	result, err := r.payer.Pay(ctx, client.Payment{
