@@ -37,7 +37,9 @@ func (c *Client) queryTwoOperators(ctx context.Context, shard *shardState, token
 	if err != nil {
 		return nil, err
 	}
-	if view := <-views; view.AccountView != nil && view.Header.Header.Height > balance.Header.Height {
+	// Another header of the same height is evidence of a fork.
+	view := <-views
+	if view.AccountView != nil && view.Header.Header.Height >= balance.Header.Height && view.Header.Header != balance.Header {
 		defer time.AfterFunc(c.config.HedgeDelay, cancel).Stop()
 		// An invalid view must not fail the read, or one gateway could block every wallet.
 		if newer, err := shard.verifyView(secondCtx, view.source, token, view.AccountView, view.checkpoint); err == nil {

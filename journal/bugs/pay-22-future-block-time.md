@@ -15,7 +15,7 @@ No header shows when that happens, because a block of wrong clocks looks like an
 | --- | --- |
 | Ask all gateways for their height before each balance | It works, but every wallet connects to every gateway, and a read takes one more round trip. Not kept. |
 | Read from a second operator after the first read | A wake-up took three round trips, and a fast clock got no balance with epochs of seconds. Not kept. |
-| Read from a second operator concurrently, and verify that view only if it is higher | Kept. No round trip is added. |
+| Read from a second operator concurrently, and verify that view only if it is higher or conflicts | Kept. No round trip is added. |
 
 `TestSlowWitnessesCauseNoFurtherRequests` now expects that one further request. What remains needs a second fault beside the clocks and the gateway: the second gateway is dishonest too, lags as far, or needs over 1.5 s
 (`TestKnownIssueFutureBlockLooksCurrentLater`, where all gateways replay). A client that hears only the past has nothing to compare it with.

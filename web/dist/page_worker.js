@@ -1,5 +1,5 @@
 "use strict";
-var define_ASSET_PATHS_default = ["dist/nalora-f53c5a5d5e1d4860.wasm.xz", "dist/page-MBDEL5EN.js", "dist/page-QAIG3KJT.css"];
+var define_ASSET_PATHS_default = ["dist/nalora-b1325dbe2a06ae6f.wasm.xz", "dist/page-YXMBR5JM.js", "dist/page-QAIG3KJT.css"];
 const documentTimeoutMs = 4e3;
 const cachePrefix = "nalora-wallet ";
 const cacheName = cachePrefix + define_ASSET_PATHS_default.join(" ");
