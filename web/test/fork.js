@@ -15,17 +15,16 @@ const options = {
 };
 const [haltedWallet, otherWallet] = [await Wallet.open(options), await Wallet.open(options)];
 
-// Two concurrent reads get the two headers of one height. The first request waits until the second is sent.
+// Two concurrent reads send two requests each, which wait for the last. Each history responds to two, so their highest headers conflict.
 const originalFetch = fetch;
-let releaseFirstRequest = () => {};
+let releaseRequests = () => {};
+const allRequestsSent = new Promise((resolve) => (releaseRequests = () => resolve(null)));
 let requestCount = 0;
 globalThis.fetch = async (url, request) => {
-  if (++requestCount === 1) {
-    await new Promise((resolve) => (releaseFirstRequest = () => resolve(null)));
-    return originalFetch(Object.assign(new URL(String(url)), { port: new URL(secondUrl).port }), request);
-  }
-  releaseFirstRequest();
-  return originalFetch(url, request);
+  const requestNumber = ++requestCount;
+  if (requestNumber === 4) releaseRequests();
+  await allRequestsSent;
+  return originalFetch(requestNumber <= 2 ? Object.assign(new URL(String(url)), { port: new URL(secondUrl).port }) : url, request);
 };
 await assert.rejects(Promise.all([haltedWallet.getBalance(), haltedWallet.getBalance()]), { code: "conflict" });
 
