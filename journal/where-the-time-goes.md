@@ -154,7 +154,7 @@ go test ./protocol/signature ./internal/core/ledger ./internal/core/mempool -run
 | `cpu`, `queue`: % of the time on a core and in a run queue | `/proc/PID/task/*/schedstat`. Both are sums over threads, and a node's own threads queue behind each other, so the table does not use `queue`. |
 | `disk`, `sleep`: % of samples | The threads' states at random intervals. A node is on `disk` if a thread is in state D and none is runnable. |
 | `validator` and `gateway`: % of their CPU time by category | `perf record` at 49 Hz. `stacks.go` has the patterns. Up to a quarter matches none, and counts as computing. |
-| `vote write`, `ended terms` | The validators' metrics. The first counts a write as 30 ms at most, so it understates the saturated runs. |
+| `vote write`, `ended terms` | The validators' metrics. The first [counted a write as 30 ms at most](bugs/vote-write-metric-is-capped.md), so it understates the saturated runs. |
 
 Phases and shares leave out the first 2 s. The load is steady, so the shares cover the rest of the load period, and not only the time up to a 90% mark. A sample does not read all threads at one instant,
 so the shares of waiting are approximate, above all on the saturated machine. The load runs at a higher priority than the nodes, and takes 7 to 22% of the busy CPU time in the table's runs.
