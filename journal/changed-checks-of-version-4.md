@@ -75,3 +75,20 @@ A script searched the 409 new test functions at d12d1b6 for bodies without an as
 - Seven have no assertion of their own. The three of them that were read assert through helpers, and the other four delegate to shared scenarios. `TestBalanceAfterShardRestartHasSettledPayment` accepted any error. It now requires the gateways' refusal and then the balance, and failed 3 of 3 runs without its fix.
 - Eleven tests in real time, among them `TestAuditFindsDamagedReceipts`, ran 10 times each, in eight concurrent processes on three cores. None failed.
 - Two depend on the machine's speed. `TestExternalSlowArchiveServesOldPaymentsAndDelaysNoNewOne`, which was not run, asserts the promised 3 s. `TestGatewayKeepsPayingWithoutRoomForAWholeSegment` needs 10,000 payments within a minute, and took at most 12 s.
+
+## Changes after 3628e0f
+
+A third model, which wrote none of them, read every change to an existing test, mock, checker or scenario from 3628e0f to 5f6873a.
+
+| Check | Verdict | Evidence |
+| --- | --- | --- |
+| `TestBlocksExpireWithoutANewBlock` | It had become looser: it set the local clock to the shard's time, so either could decide. The local clock is ahead again. | Ran with an expiry by the local clock alone: it passed, and fails now. |
+| `TestAlteredCopyHidesNothingWhileTheOtherFails` | It had begun to accept `ErrUnavailable` from both gateways. Only the one with digests may return that now. A miss fails as before. | Ran |
+| `chaintest.NewNode` | As strict. Under a retention its clock is ten years ahead, so block time decides as before. No test turns a retention on later and then expects an expiry. | Read |
+| `TestSlowWitnessesCauseNoFurtherRequests`, `TestPhoneDownloadsAnAnnouncedListOnce…` | One more read, and two more downloads of a list. The counts are exact, each is the documented cost of a safety fix, and a payment still takes one request. | Read |
+| `web/test/fork.js` | As strict. Its assertions are unchanged, and each read sends two requests. | Ran 20 times |
+| Tests of a payout's other columns | Stricter for payments. Files with `Amount;Tax;Gross` or `Amount;Salary;Expenses` had to be accepted, and are now refused. The changelog has the step. | Read |
+| `TestBalanceAfterShardRestartHasSettledPayment`, `TestDeadLeadersCost…`, the stored fee, the overload delay, the payout's mock | Stricter, or more cases | Read |
+| The profile `reversion`, the two ceremonies, seeded bugs | Stricter: the exemption for an order that names a closing block is gone. The new random draw comes last, so it changes no earlier one. | Read |
+| `scripts/promise-check` | Stricter. An incomplete run, a missing result and a failed audit fail it. `is_served` has the margins that the SDK's check had. | Read |
+| Two removed expected failures | Each has ordinary tests with its case. | Read |

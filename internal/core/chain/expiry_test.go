@@ -17,9 +17,7 @@ func TestBlocksExpireWithoutANewBlock(t *testing.T) {
 	node.AdvanceToTip()
 	for _, height := range []uint64{1, 3, 6} {
 		for range 2 {
-			shardTime := reference.Results[height].Block.Header.Time.Add(retention) + 1
-			node.Now = shardTime.Time()
-			node.ExpireBlocks(node.Now, shardTime)
+			node.ExpireBlocks(node.Now, reference.Results[height].Block.Header.Time.Add(retention)+1)
 			node.RunJobs()
 		}
 		node = node.LosePower()

@@ -82,7 +82,8 @@ func TestAlteredCopyHidesNothingWhileTheOtherFails(t *testing.T) {
 			})
 			for _, height := range []uint64{1, segments[3].Begin} {
 				entry, err := f.findByID(f.Reference.Results[height].Receipts[0].TransactionID)
-				isFailure := errors.Is(err, ErrUnconfirmed) || errors.Is(err, ErrUnavailable)
+				// Only a gateway with the digests can tell that the copy is damaged.
+				isFailure := errors.Is(err, ErrUnconfirmed) || (hasDigests && errors.Is(err, ErrUnavailable))
 				require.True(t, entry != nil || isFailure, "height %d has the error %v", height, err)
 			}
 		})
