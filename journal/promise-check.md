@@ -177,7 +177,7 @@ The web test's failure was in the test: its wallet had compared the right clock 
 
 ## The check of version 3
 
-A model that wrote none of the product's code wrote a new recorder and checker from the brief and the documents. They are not in this repository. The recorder uses the public
+A model that wrote none of the product's code wrote a new recorder and checker from the requirements and the documents. They are not in this repository. The recorder uses the public
 packages and the `nalora` command. The checker is a Python program that sees only the record. It caught each of 15 doctored records with the expected rule.
 
 ### Method
@@ -247,7 +247,7 @@ Eleven bugs were seeded into the rules for quorums, limits and freezes, and each
 ### The repeat after the last fixes
 
 One command ran five recorded runs with new seeds and all reproducers on `14d445d`, at load averages of 86 to 151. No run was repeated. The table adds up the five runs, which had 533 faults
-of nodes and the archive, 252 epoch changes and 322 freezes. The promises have the brief's wording.
+of nodes and the archive, 252 epoch changes and 322 freezes. The promises have the wording of the requirements.
 
 | Promise | What was checked | Facts | Result |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # After a retention was replaced with an archive, payouts and recent statements failed
 
-**Found by** an independent test of this round's fixes.
+**Found by** an independent test of the fixes of version 4.
 
 **How it showed.** Every gateway had been given an archive instead of `retention_days`. An account with an expired payout could not run a new one, and a statement of the archived period got `HISTORY_INCOMPLETE`.
 

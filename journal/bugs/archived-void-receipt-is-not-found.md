@@ -1,6 +1,6 @@
 # An archived void receipt was not found by its nonce
 
-**Found by** reading this round's fixes. The [fix of ARC-15](arc-15-altered-copy-hides-payment.md) is in the same function, and 48128eb did not have the bug.
+**Found by** reading the fixes of version 4. The [fix of ARC-15](arc-15-altered-copy-hides-payment.md) is in the same function, and 48128eb did not have the bug.
 
 **How it showed.** In a unit test, the lookup of a voided nonce in the archive found nothing. A repeated transaction would have had no result.
 

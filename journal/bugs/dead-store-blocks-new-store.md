@@ -1,6 +1,6 @@
 # A new store got no old history while a dead one was configured
 
-**Found by** an independent test of this round's fixes.
+**Found by** an independent test of the fixes of version 4.
 
 **How it showed.** With a dead store, a working one and a new one, the old history stayed in one copy.
 

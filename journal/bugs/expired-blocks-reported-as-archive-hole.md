@@ -1,6 +1,6 @@
 # After a retention was replaced with an archive, nodes reported `archive_failing` for good
 
-**Found by** an independent test of this round's fixes. The [fix of ARC-3](arc-3-archive-hole-unreported.md) caused it.
+**Found by** an independent test of the fixes of version 4. The [fix of ARC-3](arc-3-archive-hole-unreported.md) caused it.
 
 **How it showed.** Every migrated node reported the expired heights as a hole, with `nalora_archive_height` at 0. The audit failed at height 1, as it did at 48128eb.
 

@@ -12,7 +12,7 @@
 
 **Tests.** `TestSnapshotSizeEstimateIsClose`. `TestShardReachesItsTipSoonAfterAllNodesRestartWithDamagedBlocks` and `TestResolvedForkHaltsOnlyTheNodesOfTheAbandonedBranch` fail without the two further fixes.
 
-**What remains.** The restart times on busy machines, and with a genesis of 2.4 million accounts, are CPU time for building the state ([the steps](../paged-state.md)). They are unchanged: `TestKnownIssueEmptyDiskWithLargeGenesis`.
+**What remains.** The restart times on busy machines, and with a genesis of 2.4 million accounts, are CPU time for building the state ([the steps](../paged-state.md)). They are unchanged: `TestLongKnownIssueEmptyDiskWithLargeGenesis`.
 
 **Second attempt, without a fix.** At 5404ee95, on three cores for all processes of `large-genesis.toml`, one of two runs violated `LIVENESS`, by 0.1 s. In the other, the empty validator took 1.8 s from its start to its epoch,
 and 0.5 s more to pass its fence. Building 2.4 million accounts takes 1.7 to 2.0 s of one core. Turning the garbage collector off left 1.7 to 1.8 s. SHA-256 has 46% of the profile, and the kernel a quarter of the time.

@@ -1,6 +1,6 @@
 # Gateways whose archive was removed from the configuration reported its entries as expired
 
-**Found by** an independent test of the clients, after the first fixes of this round.
+**Found by** an independent test of the clients, after the first fixes of version 4.
 
 **How it showed.** Every gateway restarted without `[archive]`. The duplicate search took their refusal for the end of a retention, and a renamed copy of a payout was paid again.
 

@@ -12,7 +12,7 @@
 **A wallet file that a script creates stays plain** (`TestKnownIssueScriptedWalletIsUnencrypted`). Encryption needs a secret, and without a terminal the command has none.
 
 - A generated passphrase beside the file protects nothing. Anywhere else, a backup of the wallet file alone would lose the account.
-- A refusal without `--passphrase-file` or `--encrypt=false` protects no key by itself. It stops every script that follows the released guides, and the setup of most reproducers of this round.
+- A refusal without `--passphrase-file` or `--encrypt=false` protects no key by itself. It stops every script that follows the released guides, and the setup of most of the bugs' reproducers.
 
 **The page's key stays in the browser's profile,** for the same reason: the browser stores a wrapping key there too. Deleting the words after the backup would not help, because the profile also has the signing key, and a script
 of the origin can use that to rotate the account's key. Only a passphrase or a passkey at each start would, which the page does not have.
