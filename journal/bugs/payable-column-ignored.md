@@ -24,3 +24,7 @@ Five such headings joined the test, and both finders' scripts pass.
 - **Cost:** a file with numbers under an unknown heading, or with the parts of the amount after it (`Amount,Salary,Expenses`), needs `--amount-column` or `--expected-total`. A genesis needs such a column deleted.
 - **Tests:** `TestColumnOfNumbersIsAmbiguousUnderAnyHeading`, `TestColumnsThatCannotBeTheAmountAreIgnored`, `TestBatchThatHasStartedWithTwoAmountColumnsIsResumed`. One case of
   `TestUnitOutsideTheAmountColumnIsChecked` now has a price that equals the amount, since a different one is refused.
+
+**After an independent test of that fix.** Its exclusions by value were too wide: it paid eight files that 48128eb refuses, such as `Approved amount` with one number among `on hold`, and a zero-padded `Net pay`. Now one number
+suffices, and leading zeros mark a code only if the amounts have none. A short list of payable words returns, only to turn the other exclusions off. The test also found refused dates and notes: `20270105` beside
+six-digit amounts, `05.01.`, `2027.01` under `Period`, and `Flat 3.12` under `Notes`. They are accepted. The first two tests above have these cases.

@@ -36,6 +36,8 @@ func TestColumnOfNumbersIsAmbiguousUnderAnyHeading(t *testing.T) {
 		"Amount;Maksettava\n@;1250.00;(1,000)", "Amount;Maksettava\n@;1250.00;1000.00 net", "Amount;Maksettava\n@;1250.00;=B2*0.8",
 		"Amount;Maksettava\n@;1250.00;1250.00\n@;80.00;", "Amount;Maksettava\n@;1.00;hold\n@;2.00;hold\n@;3.00;2.50",
 		"Amount;Maksettava\n@;1.00;-\n@;2.00;-\n@;3.00;2", "Amount;Invoice\n@;1250.00;1000.00", "Amount;Net for 40 hours\n@;1250;1000",
+		"Amount;Maksettava\n@;1250;900\n@;800;on hold\n@;700;on hold", "Amount;Maksettava\n@;0000125000;0000090000",
+		"Amount;Net pay\n@;1250;1000\n@;1251;1001", "Amount;Net pay\n@;1250;#REF!", "Amount;To pay\n@;1250;900 only",
 		"Amount;VAT;Gross\n@;100.00;20.00;120.00", "Amount;Share %;Commission\n@;100.00;20;20.00", "Amount;Pay after tax\n@;100;80",
 	} {
 		_, err := readText(t, "Recipient;"+text, majorUnits)
@@ -56,7 +58,8 @@ func TestColumnsThatCannotBeTheAmountAreIgnored(t *testing.T) {
 	for _, text := range []string{
 		"Recipient;Amount;a;b;c;d;e;f\n@;100.00;05.01.2027;2027-01-05;20270105;12.2027;May 2027;8:30",
 		"Recipient;Amount;a;b;c;d;e;f\n@;100.00;00123;INV-1001;20%;+49 30 1234567;DE89370400440532013000;Main St 5",
-		"Recipient;Amount;a;b\n@;1250.00;1250;-1,250.00", "Recipient;Amount;a\n@;1.00;rent\n@;2.00;4711\n@;3.00;gas",
+		"Recipient;Amount;a;b\n@;1250.00;1250;-1,250.00", "Recipient;Amount;Notes\n@;1.00;rent\n@;2.00;4711\n@;3.00;Flat 3.12",
+		"Recipient;Amount;a;b;Period;Invoice;Due on\n@;100000.00;20270105;05.01.;2027.01;INV-2027.15;05.01.2027",
 		";Recipient;Amount\n0;@;100.00", "Recipient;Amount;a\n@;100.00;1001\n@;200.00;1002",
 		"Employee ID;Recipient;Amount;Invoice #;Cost centre;Personalnummer;Year\n17;@;100.00;4711;300;52;2027",
 		"Recipient;Amount;Hours paid;Unpaid leave;VAT;Tax rate\n@;100.00;7.5;2;20.00;0.2",

@@ -28,16 +28,22 @@ var (
 	// identifierHeadingPattern excludes a column of whole numbers.
 	identifierHeadingPattern = regexp.MustCompile(`^(\pL+ ){0,2}(id|no|nr|number|code|ref|reference|#|\pL*nummer|\pL+nr)$|` +
 		`^(employee|staff|invoice|order|po|customer|vendor|supplier|account|department|dept|cost cent(er|re)|kostenstelle|project|` +
-		`zip|postcode|plz|phone|memo|notes?|description|(pay |tax )?(year|month|week|period|grade)|(\pL+ )?terms)$`)
-	// quantityHeadingPattern excludes a count, a percentage, a tax or a gross salary.
+		`zip|postcode|plz|phone|memo|(note|comment|remark)s?|description|` +
+		`(pay |tax )?(year|month|week|grade)|(\pL+ )?terms)$`)
+	// quantityHeadingPattern excludes a count, a percentage, a tax, a gross salary or a date.
 	quantityHeadingPattern = regexp.MustCompile(`^((total|paid|unpaid|regular|overtime|sick|vacation|rest|working) )?` +
 		`(hours|hrs|days|leave|holidays)( paid| worked| overdue)?$|^(qty|quantity|stunden|heures|horas|anzahl|menge|(prior )?ytd)$|` +
-		`^gross (pay|salary|wages?)$|` +
+		`^gross (pay|salary|wages?)$|^((pay|payment|payroll|due|value|invoice|start|end) )?(date|datum|period|on|by)$|` +
 		`^(\pL+ )?(%|percent)$|^(hourly|tax|vat|exchange) rate$|^(total )?(tax|vat|mwst|ust|tva|iva|btw|discount|deduction)s?( amount)?$`)
 	// termHeadingPattern excludes a column that precedes the amounts. After them it can be their result, as the gross of an invoice is.
 	termHeadingPattern = regexp.MustCompile(`^(total )?(gross|brutto|brut|bruto|base|basic|salary|bonus|overtime|allowance|expense|` +
 		`fee|pension|steuer|subtotal|(unit )?price|(pay )?rate)s?( amount| pay| salary)?$`)
+	// payableHeadingPattern only adds refusals: under such a heading, a code, a counter or an error value counts as a number too.
+	payableHeadingPattern = regexp.MustCompile(`\b(amount|amt|betrag|montant|import[eo]|bedrag|valor|kwota|total|sum|net|pay|payable|` +
+		`payout|due|owed|owing|outstanding|remaining|balance|final|corrected|adjusted|revised|approved)\b`)
 
+	// compactDatePattern matches a date such as 20270105.
+	compactDatePattern = regexp.MustCompile(`^(19|20)\d\d(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])$`)
 	headingPartPattern = regexp.MustCompile(`[\pL\d]+|[#%]`)
 	// numberCellPattern has the text before a number, the number, and the text after it.
 	numberCellPattern = regexp.MustCompile(`^(\D{0,12}?)(\d(?:[\d.,'’\pZ]*\d)?)(\D{0,12})$`)
@@ -47,15 +53,18 @@ var (
 type cellNumber struct {
 	whole, fraction string
 	hasDecimals     bool
+	hasText         bool // It is beside letters that are no currency.
+	isPadded        bool // It is whole, and has leading zeros.
 }
 
 // otherAmount is what the rows so far show about a column that is not read.
 type otherAmount struct {
-	fieldIndex             int
-	hasIdentifierHeading   bool
-	numberCount, textCount int
-	hasDecimals            bool
-	differentLine          int // The first on which it differs from the amount.
+	fieldIndex           int
+	hasIdentifierHeading bool
+	hasPayableHeading    bool
+	numberCount          int
+	hasDecimals          bool
+	differentLine        int // The first on which it differs from the amount.
 	// isCounter states that each row has the previous row's whole number plus 1, which is lastValue.
 	isCounter bool
 	lastValue int
@@ -78,13 +87,15 @@ func listOtherAmounts(table *Table, columnIndex int) (candidates []*otherAmount)
 			table.source.sheet.isColumnHidden(index) {
 			continue
 		}
+		isIdentifier := identifierHeadingPattern.MatchString(heading)
+		isPayable := !isIdentifier && payableHeadingPattern.MatchString(heading)
 		candidates = append(candidates,
-			&otherAmount{fieldIndex: index, hasIdentifierHeading: identifierHeadingPattern.MatchString(heading), isCounter: true})
+			&otherAmount{fieldIndex: index, hasIdentifierHeading: isIdentifier, hasPayableHeading: isPayable, isCounter: !isPayable})
 	}
 	return candidates
 }
 
-// parseCellNumber reports false for text, a date, a percentage, and a code such as 00123, INV-1001 or 05.2027.
+// parseCellNumber reports false for text, a date, a percentage, and a code such as INV-1001 or 05.2027.
 func (c *AmountColumn) parseCellNumber(row record, fieldIndex int) (number cellNumber, isNumber bool) {
 	text := getCell(row.cells, fieldIndex)
 	if cell := row.getStoredCell(fieldIndex); cell.kind == kindNumber {
@@ -92,19 +103,19 @@ func (c *AmountColumn) parseCellNumber(row record, fieldIndex int) (number cellN
 		whole, fraction, _ := strings.Cut(strings.TrimPrefix(value, "-"), ".")
 		hasDecimals := fraction != "" || (cell.style.plain != nil && cell.style.plain.minDecimals > 0)
 		isPercentage := strings.Contains(cmp.Or(cell.style.customCode, builtinFormats[cell.style.formatID]), "%")
-		return cellNumber{whole, fraction, hasDecimals}, !cell.style.isDate && !isPercentage
+		return cellNumber{whole: whole, fraction: fraction, hasDecimals: hasDecimals}, !cell.style.isDate && !isPercentage
 	}
 	if strings.HasPrefix(text, "=") { // An uncalculated formula can have any result.
 		return cellNumber{whole: text, hasDecimals: true}, true
 	}
 	if isDigits(text) {
-		return cellNumber{whole: text}, text[0] != '0' || len(text) == 1
+		return cellNumber{whole: text, isPadded: len(text) > 1 && text[0] == '0'}, true
 	}
 	if !strings.ContainsAny(text, "0123456789") {
 		return number, false
 	}
 	match := numberCellPattern.FindStringSubmatch(text)
-	if match == nil || strings.Contains(text, "%") {
+	if match == nil || strings.Contains(text, "%") || match[3] == "." { // As in the date 05.01.
 		return number, false
 	}
 	whole, fraction, err := c.format.splitNumber(match[2])
@@ -115,10 +126,12 @@ func (c *AmountColumn) parseCellNumber(row record, fieldIndex int) (number cellN
 		return cellNumber{whole: match[2], hasDecimals: true}, true
 	}
 	unit := strings.TrimFunc(match[1]+match[3], func(character rune) bool { return !unicode.IsLetter(character) })
-	isCode := (fraction == "" && len(whole) > 1 && whole[0] == '0') || yearPattern.MatchString(fraction) ||
-		(unit != "" && len(fraction) != 2 && c.currency.parseCurrency(unit) == "")
-	hasDecimals := fraction != "" && fraction != "0" // Programs export a whole number as 17.0.
-	return cellNumber{whole, strings.TrimRight(fraction, "0"), hasDecimals}, err == nil && !isCode
+	number = cellNumber{
+		whole: whole, fraction: strings.TrimRight(fraction, "0"), hasText: unit != "" && c.currency.parseCurrency(unit) == "",
+		hasDecimals: fraction != "" && fraction != "0", // Programs export a whole number as 17.0.
+		isPadded:    fraction == "" && len(whole) > 1 && whole[0] == '0',
+	}
+	return number, err == nil && !yearPattern.MatchString(fraction) && (!number.hasText || len(fraction) == 2)
 }
 
 func (c *AmountColumn) recordOtherAmounts(row Row) {
@@ -128,16 +141,22 @@ func (c *AmountColumn) recordOtherAmounts(row Row) {
 	amount, _ := c.parseCellNumber(row.record, row.table.fieldIndexes[c.columnIndex])
 	for _, other := range c.otherAmounts {
 		number, isNumber := c.parseCellNumber(row.record, other.fieldIndex)
-		isIdentifier := !number.hasDecimals && len(number.whole) >= max(minIdentifierDigits, len(amount.whole)+identifierExcessDigits)
+		isNumber = isNumber && !number.isCodeBeside(amount) && (!number.hasText || !other.hasIdentifierHeading)
 		if other.differentLine == 0 && (number.whole != amount.whole || number.fraction != amount.fraction) {
 			other.differentLine = row.Line
 		}
-		if isNumber && !isIdentifier {
+		if isNumber || (other.hasPayableHeading && row.record.hasNumber(other.fieldIndex)) {
 			other.addNumber(number)
-		} else if other.isCounter = false; NormalizeName(getCell(row.record.cells, other.fieldIndex)) != "" {
-			other.textCount++
+		} else {
+			other.isCounter = false
 		}
 	}
+}
+
+// isCodeBeside reports whether n is a date or an identifier in a row with amount.
+func (n cellNumber) isCodeBeside(amount cellNumber) bool {
+	isLong := len(n.whole) >= max(minIdentifierDigits, len(amount.whole)+identifierExcessDigits)
+	return !n.hasDecimals && (isLong || (n.isPadded && !amount.isPadded) || compactDatePattern.MatchString(n.whole))
 }
 
 func (o *otherAmount) addNumber(number cellNumber) {
@@ -149,7 +168,7 @@ func (o *otherAmount) addNumber(number cellNumber) {
 
 func (o *otherAmount) canBeAmount() bool {
 	isCounter := o.isCounter && (o.numberCount > 1 || (o.fieldIndex == 0 && o.lastValue <= 1))
-	hasWholeAmounts := o.numberCount >= max(1, o.textCount) && !o.hasIdentifierHeading && !isCounter
+	hasWholeAmounts := o.numberCount > 0 && !o.hasIdentifierHeading && !isCounter
 	return o.differentLine > 0 && (o.hasDecimals || hasWholeAmounts)
 }
 
