@@ -87,6 +87,8 @@
   The summary now includes the fee of the run's record.
 - **Cost:** one fee for each such run, and 30 minutes for batches that cannot see the first record.
 - **Tests:** `TestIgnoredBatchDoesNotResumeBesideBatchOfVersion3`, `TestRetryOfOldBatchBlocksOthersOnlyWhileItCanPay`.
+- **After an independent test of the fix:** a retry within 12 hours of a repeated record wrote none, although the closing receipt had ended that record. Such records now count only while the closing key is unused
+  (`TestRetryAfterAClosedResumptionDoesNotRunBesideAnotherBatch`).
 
 ## Two unfinished batches refused each other
 

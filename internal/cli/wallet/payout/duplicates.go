@@ -30,13 +30,15 @@ type earlierPayment struct {
 
 // duplicateFinder matches the unpaid rows of a journal with earlier payments.
 type duplicateFinder struct {
-	journal    *Journal
-	indexes    []int // Of the unpaid rows.
-	start      protocol.Timestamp
-	rowsText   string // Of a commitment to the file's rows.
-	isResumed  bool   // The batch had its commitment before this run.
-	batches    batchHistory
-	rejections []rejection // Those that resemble an unpaid row.
+	journal   *Journal
+	indexes   []int // Of the unpaid rows.
+	start     protocol.Timestamp
+	rowsText  string // Of a commitment to the file's rows.
+	isResumed bool   // The batch had its commitment before this run.
+	// hasOpenRecords states that the closing key of the batch is unused, so that other batches still wait for its repeated records.
+	hasOpenRecords bool
+	batches        batchHistory
+	rejections     []rejection // Those that resemble an unpaid row.
 	// isDisjoint has the names of this host's batches of which no row resembles an unpaid row.
 	isDisjoint map[string]bool
 	// sharedFingerprints has, for each of this host's batches with a commitment, those of the unpaid rows that it has not withdrawn.

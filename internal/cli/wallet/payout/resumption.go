@@ -55,7 +55,7 @@ func (f *duplicateFinder) mayBeOutsideWindow(startTime protocol.Timestamp, seque
 	}
 	recordTime := own.time
 	for _, record := range f.batches.commitments {
-		if record.isOfSameBatch(own) && !record.isTemporary() && record.sequence < sequence {
+		if f.hasOpenRecords && record.isOfSameBatch(own) && !record.isTemporary() && record.sequence < sequence {
 			recordTime = max(recordTime, record.time)
 		}
 	}

@@ -32,6 +32,7 @@ func (r *runner) checkEarlierPayments(ctx context.Context, openIndexes []int, en
 	}
 	if r.watchdog.pause(); err == nil && !r.AllowDuplicates && !r.Withdraw {
 		r.finder = newDuplicateFinder(r.journal, openIndexes, r.computeWindowStart(), r.rowsText)
+		r.finder.hasOpenRecords = r.finder.isResumed && r.hasUnusedClosingKey()
 		err = r.finder.searchJournals()
 	}
 	if err != nil || (legacy == nil && r.finder == nil) {

@@ -2,6 +2,7 @@ package payout_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -112,6 +113,37 @@ func TestRetryOfOldBatchBlocksOthersOnlyWhileItCanPay(t *testing.T) {
 				time.Sleep(31 * time.Minute)
 			}
 			requireRun(t, vfs.NewMem(), bonus, ledger, payout.Options{}, 1, "")
+		})
+	}
+}
+
+func TestRetryAfterAClosedResumptionDoesNotRunBesideAnotherBatch(t *testing.T) {
+	for _, isRetryFirst := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			ledger, may, urgent := newMockLedger(), buildFile("may", "5 rent", "9 water"), buildFile("urgent", "5 rent")
+			ledger.decideStatus = func() client.Status {
+				ledger.setStatus(client.StatusRefused)
+				return client.StatusRejected
+			}
+			requireRun(t, vfs.NewMem(), may, ledger, payout.Options{}, 0, "")
+			time.Sleep(payout.DefaultDuplicateWindow + time.Hour)
+			ledger.setStatus(client.StatusSettled)
+			requireRun(t, vfs.NewMem(), may, ledger, payout.Options{}, 1, "")
+
+			runs := []func(expectedError string){
+				func(expectedError string) {
+					requireRun(t, vfs.NewMem(), may, ledger, payout.Options{RetryRejected: true}, 0, expectedError)
+				},
+				func(expectedError string) {
+					requireRun(t, vfs.NewMem(), urgent, ledger, payout.Options{}, 0, expectedError)
+				},
+			}
+			if !isRetryFirst {
+				slices.Reverse(runs)
+			}
+			ledger.setStatus(client.StatusUnknown)
+			runs[0]("")
+			runs[1]("another batch may still pay rows")
 		})
 	}
 }
