@@ -79,7 +79,9 @@ func OutlastHalfClose(request *http.Request, timeout time.Duration, cause error)
 func trackRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body := &trackedBody{ReadCloser: request.Body, connection: GetConnection(request.Context())}
+		refuseManyFields(writer, request)
 		body.connection.isBetweenRequests.Store(false)
+		body.connection.resetPendingInput(true)
 		if request.ContentLength == 0 {
 			body.markComplete()
 		}
@@ -92,6 +94,7 @@ func trackRequests(next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(timed, &tracked)
 		if request.ProtoMajor == 1 {
+			body.connection.resetPendingInput(false)
 			// The server writes the buffered rest of the response after the handler returns.
 			_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(WriteTimeout))
 		}

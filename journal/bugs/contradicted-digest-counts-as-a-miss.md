@@ -8,4 +8,6 @@
 
 **Fix.** A different digest is damage. The lookup fails, and the gateway recomputes the receipts. A gateway without the digests still believes two copies that agree, until its scrub reads the segment.
 
-**Test.** `TestIndexThatContradictsItsDigestInEveryCopyIsRecomputed`.
+**A regression.** An independent test of the fix zeroed the file of digests. It had no checksum, so every lookup then blamed the intact copies. Each digest now has one, and a damaged file is rewritten when it is next needed.
+
+**Tests.** `TestIndexThatContradictsItsDigestInEveryCopyIsRecomputed` and `TestDamagedDigestsBlameNoCopyAndAreRewritten`.

@@ -28,6 +28,8 @@ var (
 	errHandshakeLimit = errors.New("too many handshakes")
 )
 
+const maxProtocolNames = 8
+
 // ticket is the signed content of a ticket.
 type ticket struct {
 	dialer peer.ID
@@ -156,6 +158,9 @@ func getRemoteAddress(connection net.Conn) netip.Addr {
 
 // admitHandshake is tls.Config.GetConfigForClient.
 func (t *Transport) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if len(hello.SupportedProtos) > maxProtocolNames { // Each takes eight times its size while the handshake waits.
+		return nil, errors.New("the ClientHello has too many ALPN names")
+	}
 	address := getRemoteAddress(hello.Conn)
 	if err := t.admission.waitForTicketCheck(hello.Context(), address); err != nil {
 		return nil, err

@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -46,6 +48,21 @@ func isKeyExchangeStarted(t *testing.T, connection net.Conn) bool {
 	_, err := connection.Read(recordType[:])
 	require.NoError(t, err)
 	return recordType[0] == handshakeRecordType
+}
+
+func TestOversizedClientHelloGetsNoKeyExchange(t *testing.T) {
+	_, acceptor := startPair(t)
+	for _, names := range [][]string{slices.Repeat([]string{"x"}, 100), slices.Repeat([]string{strings.Repeat("x", 255)}, 7)} {
+		config := newTLSConfig(tls.Certificate{}, append([]string{acceptor.protocols[classControl]}, names...))
+		if len(names) < 100 {
+			config.ServerName = strings.Repeat("x", 8<<10)
+		}
+		connection := dialTCP(t, acceptor)
+		require.Error(t, tls.Client(writeOnlyConnection{connection}, config).HandshakeContext(t.Context()))
+		var recordType [1]byte
+		_, _ = connection.Read(recordType[:]) // An alert or a reset.
+		require.NotEqualValues(t, 22, recordType[0], "a handshake record")
+	}
 }
 
 func TestMemberConnectsWhileSilentConnectionsStayOpen(t *testing.T) {

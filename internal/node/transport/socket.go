@@ -11,6 +11,8 @@ const (
 	readBufferBytes  = 64 << 10
 	writeBufferBytes = 256 << 10
 	recordBytes      = 16 << 10 // The largest plaintext of a TLS record.
+	// maxHandshakeBytes is about twice what an honest peer sends before its link opens.
+	maxHandshakeBytes = 6 << 10
 )
 
 // socket buffers below TLS, which would otherwise make one system call per record.
@@ -32,7 +34,7 @@ var writeBufferPool = sync.Pool{New: func() any {
 }}
 
 func newSocket(connection net.Conn) *socket {
-	return &socket{Conn: connection, reader: connection}
+	return &socket{Conn: connection, reader: io.LimitReader(connection, maxHandshakeBytes)}
 }
 
 // startReadBuffering follows the handshake, so that a silent connection holds no buffer.

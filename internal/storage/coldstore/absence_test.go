@@ -112,6 +112,22 @@ func TestIndexThatContradictsItsDigestInEveryCopyIsRecomputed(t *testing.T) {
 	require.NotNil(t, entry)
 }
 
+func TestDamagedDigestsBlameNoCopyAndAreRewritten(t *testing.T) {
+	f, _, _ := newDirectoryFixture(t)
+	f.requireRelease()
+	f.archiver.saveVerifiedGroups()
+	segments, _ := f.archive.receipts.listSegments(tipHeight)
+	path, intact := readObjectFile(t, f.archive.config.LocalStore.(*faultyStore), f.archive.getDigestName(segments[:3]))
+	require.NoError(t, os.WriteFile(path, make([]byte, len(intact)), 0o600))
+	f.restartNode()
+	f.requireRelease()
+	f.requireUnknownID()
+	f.archiver.verifyRequestedIndexes(segments[:3])
+	rewritten, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, intact, rewritten)
+}
+
 func TestNewGatewayProvesAMissFromTheOnlyWorkingCopy(t *testing.T) {
 	f, _, second := newDirectoryFixture(t)
 	f.requireRelease()

@@ -1,10 +1,12 @@
 package coldstore
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"path"
 	"slices"
 
@@ -14,8 +16,9 @@ import (
 // A gateway keeps digests of the indexes that it has verified against the chain, so that one copy can prove a miss. Those of a complete
 // group are in a file of Config.LocalStore: bucketCount for each segment, and then one for each pack of the summary.
 const (
-	digestBytes     = 16
-	digestDirectory = "archive-digests/"
+	digestBytes       = 16
+	storedDigestBytes = digestBytes + crc32.Size
+	digestDirectory   = "archive-digests/"
 	// cachedIndexCount bounds the verified segments whose group has no file yet.
 	cachedIndexCount = 8 * defaultGroupSegments
 )
@@ -72,8 +75,31 @@ func (a *Archive) readDigest(group []segment, position int) (stored indexDigest,
 	if group == nil || a.config.LocalStore == nil {
 		return stored, false
 	}
-	err := a.config.LocalStore.ReadAt(a.ctx, a.getDigestName(group), stored[:], int64(position)*digestBytes)
-	return stored, err == nil
+	var record [storedDigestBytes]byte
+	err := a.config.LocalStore.ReadAt(a.ctx, a.getDigestName(group), record[:], int64(position)*storedDigestBytes)
+	return indexDigest(record[:]), err == nil && isDigestIntact(record[:])
+}
+
+// appendDigest adds a checksum, because a damaged digest would blame every copy of the archive.
+func appendDigest(content []byte, digest indexDigest) []byte {
+	return binary.BigEndian.AppendUint32(append(content, digest[:]...), crc32.ChecksumIEEE(digest[:]))
+}
+
+func isDigestIntact(record []byte) bool {
+	return len(record) == storedDigestBytes && bytes.Equal(record, appendDigest(nil, indexDigest(record)))
+}
+
+func (a *Archive) isDigestFileIntact(name string) bool {
+	size, err := a.config.LocalStore.GetSize(a.ctx, name)
+	if err != nil || size == 0 {
+		return false
+	}
+	content := make([]byte, size)
+	isIntact := a.config.LocalStore.ReadAt(a.ctx, name, content, 0) == nil
+	for record := range slices.Chunk(content, storedDigestBytes) {
+		isIntact = isIntact && isDigestIntact(record)
+	}
+	return isIntact
 }
 
 // verifyBucket fails if records differs from what this node has verified for a bucket of the segment at index.
@@ -116,10 +142,10 @@ func (a *Archiver) verifyIndex(heights segment) (digests *bucketDigests, err err
 	return digests, err
 }
 
-// saveDigests writes the file of group, unless it exists.
+// saveDigests writes the file of group, unless it exists and is intact.
 func (a *Archiver) saveDigests(group []segment) error {
 	archive, name := a.archive, a.archive.getDigestName(group)
-	if _, err := archive.config.LocalStore.GetSize(archive.ctx, name); err != nil {
+	if !archive.isDigestFileIntact(name) {
 		var content []byte
 		for _, heights := range group {
 			digests, err := a.verifyIndex(heights)
@@ -127,7 +153,7 @@ func (a *Archiver) saveDigests(group []segment) error {
 				return err
 			}
 			for _, bucket := range digests {
-				content = append(content, bucket[:]...)
+				content = appendDigest(content, bucket)
 			}
 		}
 		frames, isVerified, err := archive.buildSummaryFrames(group)
@@ -135,8 +161,7 @@ func (a *Archiver) saveDigests(group []segment) error {
 			return err
 		}
 		for pack := range slices.Chunk(frames, framesPerPack) {
-			packDigest := computeDigest(pack...)
-			content = append(content, packDigest[:]...)
+			content = appendDigest(content, computeDigest(pack...))
 		}
 		if err := archive.config.LocalStore.Put(archive.ctx, name, content); err != nil {
 			return err

@@ -39,7 +39,7 @@ func NewBucket(config BucketConfig) (*Bucket, error) {
 	transport.Proxy = nil // The default takes one from the environment.
 	client, err := minio.New(config.Endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(config.AccessKeyID, config.SecretAccessKey, ""),
-		Secure: config.Endpoint.Scheme == "https", Region: config.Region, Transport: transport,
+		Secure: config.Endpoint.Scheme == "https", Region: config.Region, Transport: listingLimiter{transport},
 		MaxRetries: 1, // The caller has other copies to try.
 	})
 	if err != nil {
@@ -106,6 +106,7 @@ func (b *Bucket) ListChildren(ctx context.Context, prefix string, visit func(ele
 }
 
 func (b *Bucket) listKeys(ctx context.Context, options minio.ListObjectsOptions, visit func(key string)) error {
+	options.MaxKeys = listingPageKeys
 	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 		if object.Err != nil {
 			return object.Err

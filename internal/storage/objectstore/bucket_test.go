@@ -33,6 +33,15 @@ func TestBucketReturnsOnlyTheRequestedRange(t *testing.T) {
 	}
 }
 
+func TestOversizedPageOfAListingFails(t *testing.T) {
+	for _, content := range []string{strings.Repeat("<Contents/>", 100_000), "<Name>" + strings.Repeat("x", 5<<20) + "</Name>"} {
+		bucket := startBucket(t, func(writer http.ResponseWriter, _ *http.Request) {
+			_, _ = writer.Write([]byte("<ListBucketResult>" + content + "</ListBucketResult>"))
+		})
+		require.ErrorContains(t, bucket.List(t.Context(), "", "", func(string) {}), "a page of the listing exceeds")
+	}
+}
+
 func TestUploadHasTheChecksumThatObjectLockRequires(t *testing.T) {
 	checksums := make(chan string, 1)
 	bucket := startBucket(t, func(_ http.ResponseWriter, request *http.Request) { checksums <- request.Header.Get("Content-Md5") })
