@@ -8,7 +8,7 @@ Two days later a duplicate search took the history for expired, and a copy of a 
 **Cause.** A block's age was measured against the newest block's time alone, in the checkpoint and in the backfill.
 
 **Fix.** `isExpired` uses the earliest of three times: the newest block's, the local clock, and the node's start plus the monotonic time since. The third covers a node whose clock has the same wrong source as the quorum's.
-A node that *starts* with a fast clock beside a future block time cannot tell that from a long outage, and still deletes.
+A node that *starts* with a fast clock beside a future block time cannot tell that from a long outage, and still deletes (`TestKnownIssueRetentionUnderTwoFastClocks`).
 
 **Cost.** A node whose clock is slow deletes later by that much.
 

@@ -27,3 +27,14 @@ func TestKnownIssueSlowLinkCarriesDuplicates(t *testing.T) {
 	payloadBytes := int(c.sources[0].EstimateBytesFrom(1))
 	assert.Less(knownissue.ExpectFailure(t), l.sentBytes, 2*payloadBytes, "%d bytes took %s", payloadBytes, c.now.Sub(startedAt))
 }
+
+func TestKnownIssueOneMemberForcesASnapshot(t *testing.T) {
+	c := newCluster(t, 7, 1)
+	c.appendBlocks(3)
+	follower := c.addNode(Config{})
+	c.waitForTip(follower, time.Second)
+	for range offersBeforeSnapshot {
+		follower.recordSnapshotOffer(c.now, c.sources[0].id)
+	}
+	assert.False(knownissue.ExpectFailure(t), follower.needsSnapshot(), "a node at the tip needs a snapshot after one member's refusals")
+}
