@@ -25,3 +25,16 @@ as lost then halts only within its own epoch.
 
 **Tests.** `TestOrderWithAWrongTimeIsRefusedAndDelaysNoLaterOne` and `TestLostNodeHaltsAloneAlthoughItsBlocksAreNewerThanTheOrder` fail at d5cf291, the second only for a later epoch. `TestClockOffsetIsMeasuredThroughGateways` covers the median.
 The finder's two scripts pass.
+
+## A refused future order hid the corrected one
+
+**Found by** an independent test of this fix at db135df. Rank 3.
+
+**How it showed.** Half of the stake had clocks an hour ahead, and stored an order that the others refused. After the corrected ceremony, lost gateways learned both orders, and did not halt.
+
+**Cause.** Only the newest order was considered. The same mistake was in two more places. If both orders named a closing block, the validators with the future one demanded its notice, and the shard stalled, as the simulator
+showed. By reading, they would also have installed a snapshot of an abandoned epoch.
+
+**Fix.** A returning node asks about each order that would revert its tip. The notice is that of the order under which the closing block was finalized, and a signer refuses what any order that it has signed abandons.
+
+**Tests.** `TestViewAboveAnOrderHaltsOnlyANodeOfAnotherBranch` now has an unused later order, and `TestRefusedFutureOrderDoesNotHideTheOneThatTookEffect` covers the stall. Both fail without the fix, and the finder's script passes.

@@ -15,24 +15,23 @@ import (
 // maxLiveTipOffset is the largest difference between the clock and the time of a tip that the shard is still extending.
 const maxLiveTipOffset = 3 * time.Second
 
-// findRevertingOrder returns the newest order of this shard that would revert the tip and may have taken effect, or nil. A block after
-// the order's time suggests a bypass, but rests on clocks. So a node that the order names as lost accepts that only of a live tip.
-func (c *Checker) findRevertingOrder() *orderRecord {
+// listRevertingOrders returns the orders of this shard that would revert the tip and may have taken effect. A block after an order's
+// time suggests a bypass, but rests on clocks. So a node that the order names as lost accepts that only of a live tip.
+func (c *Checker) listRevertingOrders() []*orderRecord {
 	tip := c.config.Chain.Tip()
-	for _, record := range slices.Backward(c.orders) {
+	return slices.DeleteFunc(slices.Clone(c.orders), func(record *orderRecord) bool {
 		if tip == nil || record.Shard != c.shard || !record.abandonsVote(&tip.Certificate.Vote) {
-			continue
+			return true
 		}
-		if (tip.Header.Time < record.IssuedAt && !record.isRevoked()) ||
-			(slices.Contains(record.LostNodes, c.config.Self) && c.tickedAt.Sub(tip.Header.Time.Time()).Abs() > maxLiveTipOffset) {
-			return record
-		}
-	}
-	return nil
+		isLive := c.tickedAt.Sub(tip.Header.Time.Time()).Abs() <= maxLiveTipOffset
+		return (tip.Header.Time >= record.IssuedAt || record.isRevoked()) && (isLive || !slices.Contains(record.LostNodes, c.config.Self))
+	})
 }
 
+// requestRestartProof asks about a random order, because a peer serves one request at a time, and the newest may be unused.
 func (c *Checker) requestRestartProof() {
-	if record := c.findRevertingOrder(); record != nil && c.evidence == nil {
+	if records := c.listRevertingOrders(); len(records) > 0 && c.evidence == nil {
+		record := records[c.config.Random.IntN(len(records))]
 		for _, id := range c.listLocalPeers() {
 			c.sendMessage(id, &message{isRequest: true, epoch: record.Epoch, order: record.Order, header: c.config.Chain.Tip()})
 		}
@@ -41,10 +40,14 @@ func (c *Checker) requestRestartProof() {
 
 // checkRestartProof halts this node if response proves that its tip is abandoned.
 func (c *Checker) checkRestartProof(source peer.ID, response *message) {
-	record, shown, tip := c.findRevertingOrder(), response.header, c.config.Chain.Tip()
-	if record == nil || shown == nil || shown.Header.Epoch != record.Epoch || shown.Certificate.Vote.View < record.view {
+	records, shown, tip := c.listRevertingOrders(), response.header, c.config.Chain.Tip()
+	records = slices.DeleteFunc(records, func(record *orderRecord) bool {
+		return shown == nil || shown.Header.Epoch != record.Epoch || shown.Certificate.Vote.View < record.view
+	})
+	if len(records) == 0 {
 		return
 	}
+	record := records[len(records)-1]
 	var evidence *Evidence
 	c.runForPeer(source, func() {
 		last := c.readLastHeader(record.Epoch)

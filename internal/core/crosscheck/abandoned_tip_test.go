@@ -2,6 +2,7 @@ package crosscheck
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,7 +25,9 @@ func TestViewAboveAnOrderHaltsOnlyANodeOfAnotherBranch(t *testing.T) {
 		order := returning.buildOrderAt(1)
 		order.IssuedAt = returning.Tip().Header.Time + 1
 		record := newOrderRecord(order)
-		returning.checker.orders = append(returning.checker.orders, record)
+		unused := *order // A later order that never took effect must not hide that one.
+		unused.IssuedAt = order.IssuedAt.Add(time.Hour)
+		returning.checker.orders = append(returning.checker.orders, record, newOrderRecord(&unused))
 		returning.checker.requestRestartProof()
 
 		require.NoError(t, ahead.receiveMessage(gatewayID, returning.sentMessages[gatewayID]))

@@ -35,11 +35,13 @@ func (r *orderRecord) abandonsVote(vote *protocol.Vote) bool {
 // A member's engine decides for the order's own epoch.
 func (c *Checker) MayBeAbandoned(vote *protocol.Vote) bool {
 	record := c.findNewestOwnOrder(func(*orderRecord) bool { return true })
+	if record != nil && c.isOwnMember(c.config.Self) {
+		return c.findNewestOwnOrder(func(record *orderRecord) bool {
+			return vote.Epoch > record.Epoch && record.abandonsVote(vote) && c.refusesSkippedViews(record)
+		}) != nil
+	}
 	if record == nil || record.isBypassShown || !record.abandonsVote(vote) {
 		return false
-	}
-	if c.isOwnMember(c.config.Self) {
-		return vote.Epoch > record.Epoch && c.refusesSkippedViews(record)
 	}
 	record.isBypassNeeded = true
 	return true

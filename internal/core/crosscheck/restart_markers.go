@@ -14,8 +14,10 @@ import (
 
 // findContinuedOrder returns the newest order of this shard under which a child of parentHash is the first new block, or nil.
 func (c *Checker) findContinuedOrder(parentHash protocol.Hash) *orderRecord {
+	closingOrderView := c.FindClosingOrderView(c.config.Chain.Tip())
 	return c.findNewestOwnOrder(func(record *orderRecord) bool {
-		return record.BlockHash == parentHash && (record.Epoch < c.getDocument().Epoch || c.hasPassedOrder(record))
+		hasClosed := record.Epoch < c.getDocument().Epoch && (closingOrderView == 0 || record.view == closingOrderView)
+		return record.BlockHash == parentHash && (hasClosed || c.hasPassedOrder(record))
 	})
 }
 

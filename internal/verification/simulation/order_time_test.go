@@ -76,3 +76,31 @@ func TestLostNodeHaltsAloneAlthoughItsBlocksAreNewerThanTheOrder(t *testing.T) {
 		})
 	}
 }
+
+// startFutureOrder lets two validators store an order of their clocks, which are an hour ahead, and then corrects those.
+func (s *shard) startFutureOrder() {
+	fast := s.validators[2:]
+	for _, h := range fast {
+		h.clockOffset = time.Hour
+	}
+	s.RunFor(2 * time.Second)
+	s.startCeremonyWithTimeError(time.Hour, nil)
+	s.RunFor(3 * time.Second)
+	s.setClockOffset(0)
+	s.restartWithOrder(nil, s.validators...)
+	s.RunFor(7 * time.Second)
+}
+
+func TestRefusedFutureOrderDoesNotHideTheOneThatTookEffect(t *testing.T) {
+	t.Parallel()
+	s := startQuietShards(t, 16, 16*time.Second, 1)
+	s.branches = newBranchRecord(len(s.shards))
+	lost := s.gateways[0]
+	reconnectNode := s.rollBackToClosingNotarization(lost, 36*time.Second)
+	s.startFutureOrder()
+	s.startClosingCeremony(t, s.validators...)
+	s.requireProgress(t, s.validators...)
+	reconnectNode()
+	s.requireProgress(t, s.validators...)
+	assert.Equal(t, []health.Code{health.CodeFork}, lost.listConditionCodes())
+}
