@@ -16,6 +16,11 @@ const (
 	maxUsedTickets       = 4096
 	maxAddressHandshakes = 16 // Of unknown peers, after their ClientHello.
 
+	// All links share maxBudgetedFrameBytes for inbound payloads above maxUnbudgetedFrameBytes. Beside 8 faulty peers, one
+	// of 21 MiB always fits.
+	maxUnbudgetedFrameBytes = 2 << 20
+	maxBudgetedFrameBytes   = 192 << 20
+
 	// A key exchange costs up to 1 ms of a core.
 	knownHandshakesPerSecond   = 4 // Per node key.
 	unknownHandshakesPerSecond = 100

@@ -11,7 +11,7 @@ import (
 var payloadPools [bits.UintSize]sync.Pool
 
 func allocatePayload(topic peer.Topic, length int) []byte {
-	if !topic.IsTransient() {
+	if !topic.IsTransient() || length >= maxUnbudgetedFrameBytes { // A size class could double the length.
 		return make([]byte, length)
 	}
 	sizeClass := bits.Len(uint(length))

@@ -49,6 +49,7 @@ type Transport struct {
 	metrics        *metrics
 	unknownLimiter *rate.Limiter
 	admission      admission
+	frameBudget    frameBudget
 	errorLog       rate.Sometimes
 	routes         atomic.Pointer[peer.Routes]
 	faultRules     atomic.Pointer[[]FaultRule]
