@@ -110,6 +110,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 
 - [What continuous integration runs, and what it costs](continuous-integration.md)
 - [The simulator](simulator.md)
+- [Fault runs of version 4 on three cores](fault-runs-of-version-4.md)
 - [Finding rare liveness faults from near misses](near-misses.md)
 - [Generating 548 epochs of history](history.md)
 - [What the benchmark observes, and how it checks it](history-check.md)

@@ -22,7 +22,7 @@ This is a model's review of the tests, checkers and CI scripts that changed from
 | `TestMovedValidatorsRestartAsUsual`, `validator/duplicates_test.go` | A restarted quorum had to certify within 3 s while its only gateway was cut off. It now [waits for one gateway](bugs/rec-12-undeclared-rollback.md), which prevents a fork, so both tests provide one or list none. | The former requirement is the expected failure `RestartedShardNeedsAGateway`. | Ran: it is present. |
 | `TestDeadLeadersCostNoMessagesOnceTheyAreSkipped` | It subtracted a computed number of heartbeats. No document promises its former limit of 192 messages per block, which two more leaders exceed. | It also requires that all messages, with heartbeats, are no more than without dead leaders. | Ran: 200 and 146 per block, against 209. |
 | `TestLinkedMirrorAddsNoWrite` | Removed with the hard links, so nothing bounded the mirror's writes. | `TestMirrorAddsOneWriteAndOneSync` | Ran |
-| `make check-promises`, unfinished runs | It passed if a transfer never got a result, or a timeout prevented every ledger check. It skipped `nalora audit` and the health conditions. | Each of those fails the run. | Ran 10 times on 3 cores, and all passed. `doctor_record.py` has a lost transfer, an unread final state and a failed audit. |
+| `make check-promises`, unfinished runs | It passed if a transfer never got a result, or a timeout prevented every ledger check. It skipped `nalora audit` and the health conditions. | Each of those fails the run. | Ran 24 times on 3 cores, and all passed. `doctor_record.py` has a lost transfer, an unread final state and a failed audit. |
 | `check_staking` of that checker | An executed command could fail with `unavailable:` at any time. | Only while its shard lacks a quorum or three gateways, or within 3 s of that, as for the SDK's calls. | Ran: `doctor_record.py` has the case. |
 
 ## As strict, or stricter
