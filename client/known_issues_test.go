@@ -60,6 +60,16 @@ func TestKnownIssueFeeReturnsDuringOutage(t *testing.T) {
 	})
 }
 
+func TestKnownIssueUnknownIDWaitsForFrozenGateway(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		n.shards[0].gateways[0].fault.Store(&gatewayFault{isPaused: true})
+		startedAt := time.Now()
+		_, err := n.openHost().LookUpID(t.Context(), protocol.Hash{1})
+		require.ErrorIs(t, err, client.ErrNotFound)
+		assert.Less(knownissue.ExpectFailure(t), time.Since(startedAt), 5*time.Second)
+	})
+}
+
 func TestKnownIssueExpiredCreditStaysDebited(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
 		requirePayment(t, n.openHost(), n.newPayment("invoice", 1), client.StatusSettled)

@@ -95,5 +95,5 @@
 - **Found by** an independent test of payouts at 3628e0fc.
 - **Symptom:** on a host that knew the rows of neither, an old batch waited for a later one, and that waited for the old one's repeated record.
 - **Fix:** a run that ignores no batch marks its repeated record with `=`. Its window has every later record, and it waits for those, so they do not wait for it.
-- **Remains:** a later batch that has sent no row still waits for the old one's first record. `--withdraw` ends that.
+- **Remains:** a later batch that has sent no row still waits for the old one's first record. `--withdraw` ends that (`TestKnownIssueBatchesWithoutRowsRefuseEachOther`).
 - **Tests:** `TestUnfinishedBatchesDoNotRefuseEachOther`, `TestOldBatchThatIgnoresALaterOneIsAwaited`.

@@ -4,10 +4,14 @@ package payout_test
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/cli/wallet/payout"
 	"github.com/nalora/nalora/internal/testnet/knownissue"
 )
 
@@ -22,4 +26,25 @@ func TestKnownIssueUnmarkedSubtotalIsPaid(t *testing.T) {
 	if file, err := readText(t, "Name,Recipient,Amount\nAlpha,@,70\nAlpha,@,30\nAlpha,@,100", minorUnits); err == nil {
 		assert.EqualValues(knownissue.ExpectFailure(t), 100, file.Total, "the last row is the subtotal of the others")
 	}
+}
+
+func TestKnownIssueUnreadUnitIsIgnored(t *testing.T) {
+	_, err := readText(t, "Recipient;Amount;Asset\n@;1250.00;USD\n@;80.00;USDC", majorUnits)
+	assert.Error(knownissue.ExpectFailure(t), err, "the network's currency is EUR")
+}
+
+func TestKnownIssueBatchesWithoutRowsRefuseEachOther(t *testing.T) {
+	ledger, monday, tuesday := newMockLedger(), buildFile("monday", "1 power"), buildFile("tuesday", "3 rent")
+	var mondayErr, tuesdayErr error
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		ledger.setStatus(client.StatusUnknown)
+		for _, file := range []*payout.File{monday, tuesday} {
+			requireRun(t, disk, file, ledger, payout.Options{}, 0, "")
+			time.Sleep(24 * time.Hour)
+		}
+		ledger.setStatus(client.StatusSettled)
+		mondayErr, tuesdayErr = runWithPayer(t, monday, ledger, 0), runWithPayer(t, tuesday, ledger, 0)
+	})
+	assert.False(knownissue.ExpectFailure(t), mondayErr != nil && tuesdayErr != nil, "%v\n%v", mondayErr, tuesdayErr)
 }
