@@ -60,3 +60,17 @@ func TestRetentionHidesNeitherAnUnusedKeyNorTheRejectionOfAnOrder(t *testing.T) 
 		require.Equal(t, protocol.ReasonOrderExpired, result.Receipt.Reason)
 	})
 }
+
+func TestBalanceAndTariffWaitForFrozenGatewayOnlyOnce(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		n.shards[0].gateways[0].fault.Store(&gatewayFault{isPaused: true})
+		for range 60 {
+			connected, startedAt := n.newClient(client.Options{}), time.Now()
+			_, err := openAccount(connected, n.GetAccount(0, 1)).GetBalance(t.Context())
+			require.NoError(t, err)
+			_, err = connected.GetTariff(t.Context(), 0)
+			require.NoError(t, err)
+			require.Less(t, time.Since(startedAt), 3*time.Second)
+		}
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nalora/nalora/internal/sdk/failover"
@@ -61,19 +62,25 @@ func (c *Client) queryTwoOperators(ctx context.Context, shard *shardState, token
 // fetchFromOtherOperator returns the first view from a gateway of the shard that operator does not run, or the zero value if none
 // responds within Config.HedgeDelay.
 func (s *shardState) fetchFromOtherOperator(ctx context.Context, operator string, token *protocol.ReadToken) unverifiedView {
-	ctx, cancel := context.WithTimeout(ctx, s.config.HedgeDelay)
+	timedCtx, cancel := context.WithTimeout(ctx, s.config.HedgeDelay)
 	defer cancel()
+	var asked atomic.Pointer[Gateway]
 	checkpoint := s.getCheckpoint()
 	others := slices.DeleteFunc(slices.Clone(s.client.gateways.Load().byShard[s.id]), func(gateway *Gateway) bool {
 		return gateway.Operator == operator
 	})
-	view, _ := failover.Plan[*Gateway, unverifiedView]{
+	view, err := failover.Plan[*Gateway, unverifiedView]{
 		Endpoints:  others,
 		HedgeDelay: s.config.QueryTimeout, // Only a failure adds a request, because slow gateways are probably overloaded.
 		SendRequest: func(ctx context.Context, source *Gateway) (unverifiedView, error) {
+			asked.Store(source)
 			view, err := source.Provider.FetchAccount(ctx, token, checkpoint.Height, 0)
 			return unverifiedView{view, source, checkpoint}, err
 		},
-	}.RequestFirst(ctx)
+	}.RequestFirst(timedCtx)
+	// Plan blames no gateway for the end of its context, so the caller's next request could wait for the same one.
+	if source := asked.Load(); err != nil && source != nil && timedCtx.Err() != nil && ctx.Err() == nil {
+		source.GetHealth().RecordFailure(time.Now(), err)
+	}
 	return view
 }

@@ -24,3 +24,6 @@ No header shows when that happens, because a block of wrong clocks looks like an
 At most every 5 s, any read costs a second request and its connection, discloses the account to a second gateway, and waits 1.5 s if that gateway is frozen.
 
 **Test.** `TestBalanceUnderAFutureBlockTimeIsCurrentOnlyIfTheShardAdvances` and `TestOneGatewayCannotReplayAFutureBlockWhenItsTimeComes` in `client`.
+
+**A frozen second operator.** An independent test of the fix found that the timeout of the second read left that gateway healthy, so the next request could wait for it again. The timeout now counts as its failure
+(`TestBalanceAndTariffWaitForFrozenGatewayOnlyOnce`).
