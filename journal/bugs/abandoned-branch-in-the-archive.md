@@ -8,6 +8,6 @@
 
 **Fix.** It gets its own instance of the validator's archive, which selects and verifies objects by that directory's header hashes. The guide's table has a row for a block that neither holds.
 
-**Limit.** If a retention has deleted a block after the fork from every node of that branch, and there is no archive, the procedure cannot credit what that block held.
+**Limit.** If a retention has deleted a block after the fork from every node of that branch, and there is no archive, the procedure cannot credit what that block held: `TestKnownIssueForkProcedureNeedsDeletedBlocks`.
 
 **Tests.** `TestAbandonedBranchIsIndexedFromItsArchivedBlocks` covers the reading. The finder's script, which also covers the command, fails at 3628e0f and passes now.

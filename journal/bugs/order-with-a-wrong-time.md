@@ -21,7 +21,7 @@
 **Cost.** A validator whose clock is behind consents only once it reaches the order's time.
 
 **Limit, by reading.** If the clocks of most of the stake are slow during the ceremony, or were ahead on the abandoned branch, abandoned blocks can still be newer than the order. A node that holds them and is not named
-as lost then halts only within its own epoch.
+as lost then halts only within its own epoch: `TestKnownIssueUnnamedNodeMissesAnOlderOrder`.
 
 **Tests.** `TestOrderWithAWrongTimeIsRefusedAndDelaysNoLaterOne` and `TestLostNodeHaltsAloneAlthoughItsBlocksAreNewerThanTheOrder` fail at d5cf291, the second only for a later epoch. `TestClockOffsetIsMeasuredThroughGateways` covers the median.
 The finder's two scripts pass.
@@ -33,8 +33,8 @@ The finder's two scripts pass.
 **How it showed.** Half of the stake had clocks an hour ahead, and stored an order that the others refused. After the corrected ceremony, lost gateways learned both orders, and did not halt.
 
 **Cause.** Only the newest order was considered. The same mistake was in two more places. If both orders named a closing block, the validators with the future one demanded its notice, and the shard stalled, as the simulator
-showed. By reading, they would also have installed a snapshot of an abandoned epoch.
+showed, and then the same independent test on real processes (rank 2). By reading, they would also have installed a snapshot of an abandoned epoch.
 
 **Fix.** A returning node asks about each order that would revert its tip. The notice is that of the order under which the closing block was finalized, and a signer refuses what any order that it has signed abandons.
 
-**Tests.** `TestViewAboveAnOrderHaltsOnlyANodeOfAnotherBranch` now has an unused later order, and `TestRefusedFutureOrderDoesNotHideTheOneThatTookEffect` covers the stall. Both fail without the fix, and the finder's script passes.
+**Tests.** `TestViewAboveAnOrderHaltsOnlyANodeOfAnotherBranch` now has an unused later order, and `TestRefusedFutureOrderDoesNotHideTheOneThatTookEffect` covers the stall. Both fail without the fix, and the finder's two scripts pass.

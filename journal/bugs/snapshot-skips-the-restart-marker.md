@@ -11,7 +11,7 @@ updating that header, so the validator waited for a marker that its state had al
 **Fix.** The validator also records the size of the source's outbox under the credited header, and requires the marker only while its inbox is no larger. `credited.log`, which is new in version 4, holds those sizes.
 The other uses of the credited header take it as a lower bound, which an outdated one still is.
 
-**Left.** Read, and not run: a validator whose snapshot skips the slice of the order's block itself does not require the marker. That matters only if the block closes its epoch, the abandoned blocks have times after
-the order, and a quorum of the destination has joined by such a snapshot before the marker is credited.
+**Left.** A validator whose snapshot skips the slice of the order's block itself does not require the marker. That matters only if the block closes its epoch, the abandoned blocks have times after
+the order, and a quorum of the destination has joined by such a snapshot before the marker is credited. `TestKnownIssueSnapshotSkipsAnOrdersClosingSlice` shows it for one validator.
 
 **Tests.** `TestSnapshotThatSkipsTheRestartMarkerDoesNotStopCredits`, whose two cases both fail without the fix. The seed passes.

@@ -24,16 +24,19 @@ func (a referenceArchive) ReadBlock(_ *chain.Chain, height uint64) (*protocol.Bl
 	return a.reference.Results[height].Block, nil
 }
 
-func TestAbandonedBranchIsIndexedFromItsArchivedBlocks(t *testing.T) {
-	const blockCount, transferCount = 12, 3
+const abandonedBlockCount, blockTransferCount = 12, 3
+
+// buildAbandonedBranch returns an empty kept branch, and another that has credited transfers and deleted its first blocks.
+func buildAbandonedBranch(t *testing.T) (kept, node *chaintest.Node) {
+	t.Helper()
 	network := ledgertest.NewNetwork(ledgertest.Options{ShardCount: 2})
 	payer, abandoned := network.NewChain(t, 1), network.NewChain(t, 0)
-	kept := chaintest.NewNode(t, network.NewChain(t, 0), chain.Config{})
-	node := chaintest.NewNode(t, abandoned, chain.Config{
+	kept = chaintest.NewNode(t, network.NewChain(t, 0), chain.Config{})
+	node = chaintest.NewNode(t, abandoned, chain.Config{
 		Limits: chain.Limits{CheckpointBlocks: 2}, Archive: referenceArchive{reference: abandoned},
 	})
-	for range blockCount {
-		chaintest.AppendTransfers(payer, 0, transferCount)
+	for range abandonedBlockCount {
+		chaintest.AppendTransfers(payer, 0, blockTransferCount)
 		abandoned.ReceiveFrom(payer)
 		node.AdvanceToTip()
 		node.Now = node.Now.Add(time.Minute)
@@ -41,10 +44,14 @@ func TestAbandonedBranchIsIndexedFromItsArchivedBlocks(t *testing.T) {
 	}
 	_, err := node.ReadBlock(1)
 	require.ErrorIs(t, err, chain.ErrUnavailable)
+	return kept, node
+}
 
+func TestAbandonedBranchIsIndexedFromItsArchivedBlocks(t *testing.T) {
+	kept, node := buildAbandonedBranch(t)
 	r := &Replica{chain: kept.Chain, config: Config{AbandonedBranch: node.Chain}}
 	channels, err := r.readAbandonedChannels(kept.GetCommitted())
 	require.NoError(t, err)
-	require.EqualValues(t, blockCount*transferCount, channels[1].frontier.Size)
+	require.EqualValues(t, abandonedBlockCount*blockTransferCount, channels[1].frontier.Size)
 	require.Equal(t, node.GetCommitted().Channels[1].Inbox, channels[1].frontier.ComputeTree())
 }

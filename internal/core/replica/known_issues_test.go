@@ -25,3 +25,13 @@ func TestKnownIssueEmptiedFormerMemberCannotStop(t *testing.T) {
 	now := r.chain.GetCommitted().Header.Time.Time().Add(2 * maxTipAge)
 	assert.True(knownissue.ExpectFailure(t), r.isRetired(now), "a validator that has voted, and that the current committee lacks")
 }
+
+// The directory lacks its first blocks and has no archive, as under a retention. The paying shard has deleted their entries too.
+func TestKnownIssueForkProcedureNeedsDeletedBlocks(t *testing.T) {
+	kept, node := buildAbandonedBranch(t)
+	require.NoError(t, node.Sync())
+	node.Config.Archive = nil
+	r := &Replica{chain: kept.Chain, config: Config{AbandonedBranch: node.LosePower().Chain}}
+	_, err := r.readAbandonedChannels(kept.GetCommitted())
+	assert.NoError(knownissue.ExpectFailure(t), err)
+}
