@@ -36,6 +36,9 @@ and about 17 s beside their new phones. The turns spread them over 23 s. `TestLo
 
 The fixes of [LIV-6](liv-6-combined-faults.md#the-tail) do not change that schedule. On six cores the last result came after 22.5 s at df4fcc2a and 24.3 s at c1dbce5f, in one run each.
 
+**With less CPU time this case still collapses.** On six cores of a host with a load of 80 to 170, most phones had no result 55 s after the stall: 25,945 of 34,890 at 3628e0f, and 30,675 and 24,783 at 0772a86b.
+At 300 transfers/s, alternating runs left 0 and 581 without a result at 3628e0f, and 3 and 0 at 0772a86b, and each drain took 42 s or more. These runs were not traced, and 0772a86b did not run this case on a quiet machine.
+
 | Way to avoid those handshakes | Why not |
 | --- | --- |
 | Trust the next epoch without witnesses for minutes after a proven stall | A retired committee's leaked keys can sign stall proofs too. |

@@ -28,6 +28,8 @@ the connection opens quickly, and the handshake is slow.
 Hedges and searches also wait for the process's own run queue, which [LIV-6](liv-6-combined-faults.md#the-tail) needed. With one shard, 72 wallets had no balance at df4fcc2a, 771 with only the second change, and 7 at 8fe9febe, in one run each.
 Those 7 were not traced. `TestReadOutlastsALackOfFileDescriptors` shows the first change.
 
+At 0772a86b, all 10,000 wallets of the unchanged scenario got their balance in three runs on six busy cores, the last after 43 to 48 s. Every promise held.
+
 **What remains.** A wallet that verifies nothing within 30 s still gives up, and 22,000 requests for the list remain. The effect of a wake-up on transfers' p99 is unchanged.
 
 **Cost.** A read can last four times `QueryTimeout`, unless its context ends earlier. A client whose gateways accept connections and never respond finds the new list after 9 s instead of 3 s.

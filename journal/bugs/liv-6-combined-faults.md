@@ -62,6 +62,18 @@ While two gateways are down, all phones move to the third. With 3,600 phones it 
 
 The copy's figures depend on the load of its host, which varied, so they do not compare the builds. A bound of 8 s still left a tail of two such delays.
 
+The unchanged scenario then ran three times on each build, alternately, with 32 cores to itself. Times count from 120 s, when the stopped validators start.
+
+| Commit | `LIVENESS` | Last result, s | Results after 10 s or more | Time that the cores waited for their host, s |
+| --- | --- | --- | --- | --- |
+| 3628e0f | 1,857 violations; undecided; 1 violation | 15.7; 13.8; 25.5 | 34,783; 7,407; 12,522 | 71; 147; 98 |
+| 0772a86b | Undecided; undecided; 1 violation | 16.3; 16.1; 16.8 | 8,553; 6,909; 9,542 | 65; 14; 27 |
+
+Every other promise held, and all 609,359 transfers settled. No run of the fix had a wait above 17 s, against one of these three runs of 3628e0f, and the earlier set. Three runs are few, and the fix's runs lost less time to the host.
+The one violation was a credit after 16.8 s, where the check allows 16.2 s. The remaining waits of 14 to 17 s were not traced. `stall-phones.toml` held every promise in three runs of 0772a86b.
+
+**The scenario cannot hold on this machine.** The check leaves any wait above 3 s undecided, and by the arithmetic above the backlog needs 10 s of all spare cores. The turns of a full four-core gateway alone take 14,336 × 3 ms / 4 = 10.8 s.
+
 **Cost.** While all gateways are overloaded, a phone makes up to three times as many attempts. While all are stopped, it dials twice a second in a proven stall too.
 
 **Tests.** `TestOpenWatchYieldsItsConnectionToHeldRequests`, `TestStoppedGatewaysDoNotRaiseTheOverloadDelayInAStall`, `TestConcurrentRefusedHandshakesRaiseTheDelayOnce`, `TestReleasedPhoneWithoutAWatchMovesToAGatewayWithCapacity`,
