@@ -78,7 +78,7 @@ A script searched the 409 new test functions at d12d1b6 for bodies without an as
 
 ## Changes after 3628e0f
 
-A third model, which wrote none of them, read every change to an existing test, mock, checker or scenario from 3628e0f to 5f6873a.
+A third model, which wrote none of them, read every change to an existing test, mock, checker or scenario from 3628e0f to 21a1239.
 
 | Check | Verdict | Evidence |
 | --- | --- | --- |
@@ -92,3 +92,5 @@ A third model, which wrote none of them, read every change to an existing test, 
 | The profile `reversion`, the two ceremonies, seeded bugs | Stricter: the exemption for an order that names a closing block is gone. The new random draw comes last, so it changes no earlier one. | Read |
 | `scripts/promise-check` | Stricter. An incomplete run, a missing result and a failed audit fail it. `is_served` has the margins that the SDK's check had. | Read |
 | Two removed expected failures | Each has ordinary tests with its case. | Read |
+| `TestColumnsThatCannotBeTheAmountAreIgnored` | One file with a number among words now needs the heading `Notes`, and five more files must be refused. | Read |
+| `TestViewAboveAnOrderHalts…`, `TestAbandonedBranchIsIndexed…` | The same assertions. The first also has an unused later order. | Read |
