@@ -7,6 +7,12 @@ Each row is one run on real processes, which all shared three cores, or two for 
 `scenarios/crash-trials.toml` ran at 3628e0f with one shard instead of four, 50 trials instead of 200, and 100 transfers/s. The shard had its 25 validators. Every promise held: the longest gap was 1.5 s, and the longest
 transfer 2.0 s. A second run at 5460a223 was stopped after two minutes to free its cores, and has no result.
 
+A third run at d74c8ee9, with seed 2 and 45 trials, **violated `LIVENESS`**: one gap was 3.07 s, and the longest transfer took 4.6 s. The other promises held. The machine's load average was over 110, from other work
+on other cores and the same disk. The round trips that the validators logged, which include a vote's write, had a median of 96 ms against 28 ms in the first run, and of 304 ms during that gap. That is beyond the promised 50 ms,
+so the machine is the likely cause. The run was not repeated on a quiet machine, so a regression is not excluded.
+
+Simulator seeds 102000101 to 102000380 pass at d74c8ee9.
+
 ## Every Byzantine behavior by turns
 
 `scenarios/byzantine-shard.toml`, for its whole 120 s:
