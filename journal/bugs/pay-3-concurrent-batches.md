@@ -88,7 +88,8 @@
 - **Cost:** one fee for each such run, and 30 minutes for batches that cannot see the first record.
 - **Tests:** `TestIgnoredBatchDoesNotResumeBesideBatchOfVersion3`, `TestRetryOfOldBatchBlocksOthersOnlyWhileItCanPay`.
 - **After an independent test of the fix:** a retry within 12 hours of a repeated record wrote none, although the closing receipt had ended that record. Such records now count only while the closing key is unused
-  (`TestRetryAfterAClosedResumptionDoesNotRunBesideAnotherBatch`).
+  (`TestRetryAfterAClosedResumptionDoesNotRunBesideAnotherBatch`). A second host could also end the record of a running retry by paying the closing row, so every run that retries a row writes `*`
+  (`TestAnotherHostDoesNotEndTheRecordOfARetry`).
 
 ## Two unfinished batches refused each other
 

@@ -28,3 +28,4 @@ Five such headings joined the test, and both finders' scripts pass.
 **After an independent test of that fix.** Its exclusions by value were too wide: it paid eight files that 48128eb refuses, such as `Approved amount` with one number among `on hold`, and a zero-padded `Net pay`. Now one number
 suffices, and leading zeros mark a code only if the amounts have none. A short list of payable words returns, only to turn the other exclusions off. The test also found refused dates and notes: `20270105` beside
 six-digit amounts, `05.01.`, `2027.01` under `Period`, and `Flat 3.12` under `Notes`. They are accepted. The first two tests above have these cases.
+It then found that the two built-in percentage formats of workbooks were refused (`TestColumnInABuiltInPercentageFormatIsIgnored`). A number in a format such as `00000` and an uncalculated formula still need the flag.

@@ -169,6 +169,18 @@ func TestUnitInTheNameOfTheSheetIsChecked(t *testing.T) {
 	}
 }
 
+func TestColumnInABuiltInPercentageFormatIsIgnored(t *testing.T) {
+	for formatID, isRefused := range map[int]bool{9: false, 10: false, 2: true} {
+		workbook, path := excelize.NewFile(), filepath.Join(t.TempDir(), "may.xlsx")
+		style, err := workbook.NewStyle(&excelize.Style{NumFmt: formatID})
+		require.NoError(t, errors.Join(err, workbook.SetSheetRow("Sheet1", "A1", &[]any{"Payee", "Amount", "Share"}),
+			workbook.SetSheetRow("Sheet1", "A2", &[]any{recipient.String(), 100, 0.2}), workbook.SetCellStyle("Sheet1", "C2", "C2", style),
+			workbook.SaveAs(path), workbook.Close()))
+		_, err = payout.ReadFile(path, majorUnits)
+		require.Equal(t, isRefused, err != nil, formatID)
+	}
+}
+
 func TestLostReferenceIsRefusedInEveryLocale(t *testing.T) {
 	for reference, isLost := range map[string]bool{
 		"2.10000000003139E+026": true, "1.23457e+15": true, "Err:502": true, "#N/D": true, "#Н/Д": true, "#¡REF!": true,

@@ -26,9 +26,11 @@ func (c *commitment) isOvertaking() bool {
 }
 
 // hasUnusedClosingKey reports whether a later receipt will show other batches that the journal's batch has finished.
+// That receipt covers only first attempts, and another host can cause it while this run retries rows.
 func (r *runner) hasUnusedClosingKey() bool {
-	closing := &r.journal.states[r.closingIndex]
-	return r.journal.commitment.getID() != "" && closing.isOpen() && closing.getOpenAttempt() == 0
+	isRetry := func(index int) bool { return r.journal.states[index].getOpenAttempt() > 0 }
+	return r.journal.commitment.getID() != "" && r.journal.states[r.closingIndex].isOpen() && !isRetry(r.closingIndex) &&
+		!slices.ContainsFunc(r.finder.indexes, isRetry)
 }
 
 // isTemporaryRecordOpen reports whether the run that wrote record can pay a row after blockTime, unless its batch's first record

@@ -147,3 +147,20 @@ func TestRetryAfterAClosedResumptionDoesNotRunBesideAnotherBatch(t *testing.T) {
 		})
 	}
 }
+
+func TestAnotherHostDoesNotEndTheRecordOfARetry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ledger, may := newMockLedger(), buildFile("may", "5 rent", "9 water")
+		ledger.decideStatus = func() client.Status {
+			ledger.setStatus(client.StatusRefused)
+			return client.StatusRejected
+		}
+		requireRun(t, vfs.NewMem(), may, ledger, payout.Options{}, 0, "")
+		time.Sleep(payout.DefaultDuplicateWindow + time.Hour)
+		ledger.setStatus(client.StatusUnknown)
+		requireRun(t, vfs.NewMem(), may, ledger, payout.Options{RetryRejected: true}, 0, "")
+		ledger.setStatus(client.StatusSettled)
+		requireRun(t, vfs.NewMem(), may, ledger, payout.Options{}, 1, "")
+		requireRun(t, vfs.NewMem(), buildFile("urgent", "5 rent"), ledger, payout.Options{}, 0, "can pay rows until")
+	})
+}

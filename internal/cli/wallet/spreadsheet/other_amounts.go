@@ -1,7 +1,6 @@
 package spreadsheet
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -22,6 +21,9 @@ const (
 
 // ErrOtherAmountColumn means that a column which is not read can be the amount.
 var ErrOtherAmountColumn = errors.New("has numbers that can be the amounts too")
+
+// percentageFormatIDs are the built-in number formats 0% and 0.00%.
+var percentageFormatIDs = []int{9, 10}
 
 // These match the result of normalizeHeading.
 var (
@@ -102,7 +104,8 @@ func (c *AmountColumn) parseCellNumber(row record, fieldIndex int) (number cellN
 		value, _ := parseStoredNumber(cell.value) // An invalid number differs from every amount.
 		whole, fraction, _ := strings.Cut(strings.TrimPrefix(value, "-"), ".")
 		hasDecimals := fraction != "" || (cell.style.plain != nil && cell.style.plain.minDecimals > 0)
-		isPercentage := strings.Contains(cmp.Or(cell.style.customCode, builtinFormats[cell.style.formatID]), "%")
+		isPercentage := strings.Contains(cell.style.customCode, "%") ||
+			(cell.style.customCode == "" && slices.Contains(percentageFormatIDs, cell.style.formatID))
 		return cellNumber{whole: whole, fraction: fraction, hasDecimals: hasDecimals}, !cell.style.isDate && !isPercentage
 	}
 	if strings.HasPrefix(text, "=") { // An uncalculated formula can have any result.
