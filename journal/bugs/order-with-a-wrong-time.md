@@ -38,3 +38,6 @@ showed, and then the same independent test on real processes (rank 2). By readin
 **Fix.** A returning node asks about each order that would revert its tip. The notice is that of the order under which the closing block was finalized, and a signer refuses what any order that it has signed abandons.
 
 **Tests.** `TestViewAboveAnOrderHaltsOnlyANodeOfAnotherBranch` now has an unused later order, and `TestRefusedFutureOrderDoesNotHideTheOneThatTookEffect` covers the stall. Both fail without the fix, and the finder's two scripts pass.
+
+The same test then showed the stall in a shard that finalizes the closing block without any ceremony. An order that is ahead of the clock now needs no notice unless it has taken effect:
+`TestUnusedFutureOrderOfAClosingBlockNeedsNoNotice`, and the finder's third script.

@@ -101,3 +101,16 @@ func TestOutboxProofOfAnAbandonedEpochIsIgnoredWhateverItsTime(t *testing.T) {
 		require.Equal(t, isAccepted, f.checker.GetOutboxProof(1) != nil)
 	}
 }
+
+func TestUnusedFutureOrderOfAClosingBlockNeedsNoNotice(t *testing.T) {
+	f := newFixture(t, 1)
+	f.Reference.CloseEpoch()
+	f.AdvanceToTip()
+	order := f.buildOrderAt(1)
+	order.BlockHash, order.IssuedAt = f.GetCommitted().Hash, f.Tip().Header.Time.Add(time.Hour)
+	f.checker.orders = append(f.checker.orders, newOrderRecord(order))
+	for lead, noticeCount := range map[time.Duration]int{0: 1, time.Minute: 0} {
+		f.checker.tickedAt = order.IssuedAt.Time().Add(-lead)
+		require.Len(t, f.checker.ListRestartNotices(order.BlockHash), noticeCount)
+	}
+}

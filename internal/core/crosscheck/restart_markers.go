@@ -16,7 +16,8 @@ import (
 func (c *Checker) findContinuedOrder(parentHash protocol.Hash) *orderRecord {
 	closingOrderView := c.FindClosingOrderView(c.config.Chain.Tip())
 	return c.findNewestOwnOrder(func(record *orderRecord) bool {
-		hasClosed := record.Epoch < c.getDocument().Epoch && (closingOrderView == 0 || record.view == closingOrderView)
+		isAhead := record.IssuedAt.Time().Sub(c.tickedAt) > protocol.MaxClockDrift // The other members refuse to record such an order.
+		hasClosed := record.Epoch < c.getDocument().Epoch && ((closingOrderView == 0 && !isAhead) || record.view == closingOrderView)
 		return record.BlockHash == parentHash && (hasClosed || c.hasPassedOrder(record))
 	})
 }
