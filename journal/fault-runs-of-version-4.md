@@ -26,7 +26,7 @@ Simulator seeds 102000101 to 102000380 pass at d74c8ee9.
 | c27bd273 | 7, 2 that led first | Yes | 1,560 | 0.8 s | 295 MiB | All held |
 
 Every transfer settled in every run. In the third, the cores were about 70% busy without a flood, and 100% during one. The first two add the gateway's floods, so a lack of CPU time is the likely cause of their violations.
-Their CPU use was not sampled, and no run shows that the file's size holds on enough cores at these commits.
+Their CPU use was not sampled. On an idle 32-core machine, the unchanged file held every promise in one run at 21a1239e, with a longest transfer of 0.66 s.
 
 ## The behaviors of the reproducers
 

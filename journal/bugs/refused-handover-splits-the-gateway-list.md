@@ -17,3 +17,4 @@ Every later list was then refused by one shard.
 
 The same test showed that such a gateway refused a correct handover until the next list, because it compared the gateways with its own older ones. Trusting a gap in the sequence numbers would let retired keys
 name any gateways. So it takes the handover once its polls have found it at two operators (`TestGatewayThatMissedAListTakesTheHandoverFromTwoOperators`). Until then, `publish-gateways` still fails at it.
+With one random gateway per poll, three of six gateways lacked the list after 4 minutes. So a poll that finds such a list now asks the others at once.

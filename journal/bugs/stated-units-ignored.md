@@ -6,3 +6,5 @@
 - **Fix:** a placeholder or a currency's name keeps the column. Common symbols count in the heading and as a whole cell. The dash and such a title require `--decimals`. A sheet whose name is only a unit is checked as a title.
 - **Not read:** a page header, text that a number format adds to a heading, and a column in which another code such as `USDC` accompanies `USD` under a heading without a word for currency (`TestKnownIssueUnreadUnitIsIgnored`).
 - **Tests:** `TestStatedUnitIsNeverPaidAsAnother`, `TestUnitInTheNameOfTheSheetIsChecked`.
+
+A later test of this fix noticed that `All amounts in €` was still read as minor units. A currency symbol at the end of such a title now counts too.

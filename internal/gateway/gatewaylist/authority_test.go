@@ -1,10 +1,12 @@
 package gatewaylist_test
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,6 +45,15 @@ func TestGatewayThatMissedAListTakesTheHandoverFromTwoOperators(t *testing.T) {
 			_ = holder.PollGateway(t.Context(), gateway)
 		}
 		require.Equal(t, operators[0] != operators[1], isAdopted)
+		if isAdopted { // The first poll asks the other gateways at once.
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			gatewaylist.Open(gatewaylist.Config{
+				Network: network, Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+				OnChange: func(*protocol.GatewayList) { cancel() }, GetUnion: func() *protocol.Union { return current },
+			}).PollGateways(ctx)
+			require.ErrorIs(t, ctx.Err(), context.Canceled)
+		}
 	}
 }
 

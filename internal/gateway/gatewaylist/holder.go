@@ -212,7 +212,13 @@ func (h *Holder) PollGateways(ctx context.Context) {
 			continue
 		}
 		source := gateways[rand.N(len(gateways))]
-		if err := h.PollGateway(ctx, source); err != nil {
+		err := h.PollGateway(ctx, source)
+		for index := 0; errors.Is(err, errRetiredUnion) && index < len(gateways); index++ { // A handover can need a second operator.
+			if h.PollGateway(ctx, gateways[index]) == nil && h.current.Load().list != held {
+				err = nil
+			}
+		}
+		if err != nil {
 			h.config.Logger.Debug("no gateway list was obtained", "url", source.URL, "error", err)
 		}
 	}

@@ -144,6 +144,7 @@ func TestStatedUnitIsNeverPaidAsAnother(t *testing.T) {
 	}
 	for _, text := range []string{
 		"recipient;amount\n@;1.250,-", "recipient;amount\n@;1'250.–", "All amounts in EUR\nrecipient;amount\n@;1",
+		"All amounts in €\nrecipient;amount\n@;1",
 	} {
 		_, err := readText(t, text, minorUnits)
 		require.ErrorContains(t, err, "pass --decimals", text)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/currency"
 )
@@ -151,7 +153,11 @@ func (c *AmountColumn) checkNote(cells []string) error {
 // as minor units.
 func (c *AmountColumn) checkStatedMajorUnit(text string) error {
 	text = strings.TrimSpace(text)
-	if statement := c.normalizeUnitStatement(text); amountsPhrasePattern.MatchString(text) && !strings.Contains(statement, " ") {
+	statement := c.normalizeUnitStatement(text)
+	if symbol, _ := utf8.DecodeLastRuneInString(text); statement == "" && unicode.Is(unicode.Sc, symbol) {
+		statement = string(symbol)
+	}
+	if amountsPhrasePattern.MatchString(text) && !strings.Contains(statement, " ") {
 		if err := c.checkMajorUnit(c.currency.parseCurrency(statement)); err != nil {
 			return fmt.Errorf("%q: %w; %s", text, err, currencyAdvice)
 		}
