@@ -57,6 +57,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [The busiest shard among sixteen](busiest-shard.md)
 - [Saturation on one machine, and validators that are far behind](one-machine.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The fleet at version 4](fleet-of-version-4.md)
 - [Another pass over the cost of a transfer](transfer-cost.md)
 - [Throughput of versions 1 and 2 on one machine](earlier-figures.md)
 - [What version 2 costs per transfer](version-2-cost.md)
