@@ -158,6 +158,17 @@ func TestLinkFaultsAndPausesStallAShard(t *testing.T) {
 	assert.Equal(t, map[string]int{"settled": result.Submissions}, result.Results)
 }
 
+func TestPauseAndRestartOverrideAThrottle(t *testing.T) {
+	t.Parallel()
+	result, _ := runScenario(t, "duration=4s", `fault=[
+		{at="0s", type="throttle", cpu_share=0.5, shards=[1], validators=[0, 1]},
+		{at="1s", duration="1.5s", type="pause", shards=[1], validators=[0]},
+		{at="1s", duration="1.5s", type="kill", shards=[1], validators=[1]}]`)
+	require.Len(t, result.Stalls, 1)
+	assert.Zero(t, result.Stalls[0].BlocksCertified)
+	assert.Equal(t, map[string]int{"settled": result.Submissions}, result.Results)
+}
+
 func TestReplacementByStaking(t *testing.T) {
 	t.Parallel()
 	result, _ := runScenario(t, "duration=7s", `fault=[{at="0s", type="replace", shards=[0], validators=[0, 1]}]`)

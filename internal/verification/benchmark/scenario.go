@@ -2,7 +2,10 @@ package benchmark
 
 import (
 	"fmt"
+	"math"
 	"time"
+
+	"github.com/nalora/nalora/protocol"
 )
 
 // Duration is a time.Duration whose text form is Go's, such as "1m30s".
@@ -93,6 +96,8 @@ type Load struct {
 	BalanceReadRate float64 `toml:"balance_read_rate" json:"balance_read_rate"`
 	KeyedShare      float64 `toml:"keyed_share" json:"keyed_share,omitempty"`
 	ReferenceBytes  int     `toml:"reference_bytes" json:"reference_bytes,omitempty"`
+	// FirmClients gives each firm its own SDK client and connections. Otherwise a region's firms share one with its wallets.
+	FirmClients bool `toml:"firm_clients" json:"firm_clients"`
 	// PhoneShare is the share of wallets' transfers that are each sent by a new client, over new connections.
 	PhoneShare float64 `toml:"phone_share" json:"phone_share,omitempty"`
 	// PhoneRoundTrip is added to each round trip of a phone, its handshakes included.
@@ -121,15 +126,31 @@ type Wake struct {
 	Strict         bool     `toml:"strict" json:"strict"`               // Verify every link of the chain instead of hops.
 }
 
+const (
+	unsetBalance         = math.MaxUint64
+	defaultWalletBalance = 100_000_000_000
+)
+
+// applyDefaults divides the default wallet balance by ten until the wallets hold at most half of the largest possible supply.
+func (n *Network) applyDefaults() {
+	if n.WalletBalance != unsetBalance {
+		return
+	}
+	n.WalletBalance = defaultWalletBalance
+	for n.WalletBalance > protocol.MaxAmount/2/uint64(max(1, n.Accounts)) {
+		n.WalletBalance /= 10
+	}
+}
+
 func newDefaultScenario() *Scenario {
 	return &Scenario{
 		Seed:         1,
 		DrainTimeout: Duration{time.Minute},
 		Network: Network{
-			GatewaysPerShard: 3, FirmBalance: 100_000_000_000_000, WalletBalance: 100_000_000_000,
+			GatewaysPerShard: 3, FirmBalance: 100_000_000_000_000, WalletBalance: unsetBalance,
 			EpochDuration: Duration{24 * time.Hour}, HistoryTurnoverInterval: 30,
 			Latency: LatencyNone, ValidatorCores: 1, GatewayCores: 4, ClientTLS: true,
 		},
-		Load: Load{FirmSenderShare: 0.5, ZipfExponent: 1},
+		Load: Load{FirmSenderShare: 0.5, ZipfExponent: 1, FirmClients: true},
 	}
 }

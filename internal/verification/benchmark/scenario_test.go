@@ -54,6 +54,12 @@ func TestDefaultsAndOverrides(t *testing.T) {
 	assert.Equal(t, []uint64{3, 2}, s.Network.Stakes)
 }
 
+func TestDefaultWalletBalanceKeepsTheSupplyWithinItsLimit(t *testing.T) {
+	assert.Equal(t, uint64(100_000_000_000), parseScenario(t, "network.accounts=12500000").Network.WalletBalance)
+	assert.Equal(t, uint64(10_000_000_000), parseScenario(t, "network.accounts=200000000").Network.WalletBalance)
+	assert.Zero(t, parseScenario(t, "network.wallet_balance=0").Network.WalletBalance)
+}
+
 func TestErrorsNameTheKey(t *testing.T) {
 	for override, expectedText := range map[string]string{
 		"network.shard=2":                           "unknown key network.shard",
@@ -72,6 +78,8 @@ func TestErrorsNameTheKey(t *testing.T) {
 		"fault.0.type=explode":                      "fault.0.type",
 		"fault.0.type=lie":                          "fault.0.gateways",
 		"fault.0.type=delay":                        "fault.0.delay",
+		"fault.0.type=throttle":                     "fault.0.cpu_share: expected 0.01 to 1",
+		"fault.0.cpu_share=0.5":                     "only type",
 		"fault.0.validators=[4]":                    "fault.0.validators",
 		"fault.0.validators=[1, 1]":                 "is repeated",
 		"fault.0.shards=[]":                         "fault.0.shards",

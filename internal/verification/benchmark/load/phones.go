@@ -129,7 +129,7 @@ func (*phoneStore) SaveSigningState(protocol.NetworkID, protocol.Address, client
 // key count of the sender's earlier results. It has verified no header, and knows other shards only from the genesis.
 func (g *Generator) openPhone(row *workload.Row) (*client.Client, error) {
 	homeShard := g.Scenario.Network.GetShard(row.Sender)
-	current, err := g.clients[homeShard].GetCheckpoint(protocol.ShardID(homeShard))
+	current, err := g.clients.getCheckpoint(homeShard)
 	if err != nil {
 		return nil, err
 	}
