@@ -107,7 +107,7 @@ paths:
         - {name: status, in: query, schema: {type: boolean}, description: Adds lines with feed_status and message.}
       responses:
         "200":
-          description: One Entry per line, without end. Read the body as a stream.
+          description: One Entry per line, without end. Read the body as a stream. An idle feed sends its status, or else a space, every 15 s.
           content: {application/x-ndjson: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Failure"}
   /healthz:

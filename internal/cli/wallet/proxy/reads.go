@@ -3,7 +3,6 @@ package proxy
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +13,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/cli/wallet/jsonview"
 	"github.com/nalora/nalora/internal/cli/wallet/statement"
 	"github.com/nalora/nalora/lightclient"
@@ -123,54 +121,5 @@ func sendWithLength(writer http.ResponseWriter, writeBody func(io.Writer) error)
 	writer.Header().Set("Content-Length", strconv.FormatInt(length, 10))
 	stream := &streamWriter{ResponseWriter: writer}
 	_, err = io.Copy(stream, io.NewSectionReader(body, 0, length))
-	return stream.finishStream(err)
-}
-
-// feedStatus is a line of a feed that reports a change of its condition.
-type feedStatus struct {
-	Status  string `json:"feed_status"`
-	Message string `json:"message,omitempty"`
-}
-
-func newFeedStatus(condition error) feedStatus {
-	switch {
-	case condition == nil:
-		return feedStatus{Status: "current"}
-	case errors.Is(condition, client.ErrShardStalled):
-		return feedStatus{Status: "stalled", Message: condition.Error()}
-	}
-	return feedStatus{Status: "unavailable", Message: condition.Error()}
-}
-
-func (s *server) handleFeed(writer http.ResponseWriter, request *http.Request) error {
-	query, err := parseQuery(request, "after", "status")
-	if err != nil {
-		return err
-	}
-	afterSequence, err := strconv.ParseUint(cmp.Or(query.Get("after"), "0"), 10, 64)
-	if err != nil {
-		return newInvalidRequestError(errors.New("after: expected the sequence number of an entry"))
-	}
-	hasStatus, err := strconv.ParseBool(cmp.Or(query.Get("status"), "false"))
-	if err != nil {
-		return newInvalidRequestError(errors.New("status: expected true or false"))
-	}
-	ctx, cancel := context.WithTimeout(request.Context(), s.Timeout)
-	defer cancel()
-	if err := s.Account.CheckSequence(ctx, afterSequence); errors.Is(err, client.ErrUnknownSequence) {
-		return newInvalidRequestError(fmt.Errorf("after: %w", err))
-	} else if err != nil {
-		return err
-	}
-	writer.Header().Set("Content-Type", "application/x-ndjson")
-	stream := &streamWriter{ResponseWriter: writer}
-	var onStatus func(error)
-	if hasStatus {
-		// The next entry reports a failed write.
-		onStatus = func(condition error) { _ = json.NewEncoder(stream).Encode(newFeedStatus(condition)) }
-	}
-	if _, err = stream.Write(nil); err == nil { // Sends the status line without waiting for an entry.
-		err = statement.Follow(request.Context(), stream, statement.FormatJSON, s.Account, afterSequence, onStatus)
-	}
 	return stream.finishStream(err)
 }
