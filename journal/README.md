@@ -81,6 +81,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [What a gateway may say without history or disk space](gateway-absence.md)
 - [The order of a backlog](backlog-order.md)
 - [Sharing a gateway's HTTP server between sources](http-fair-share.md)
+- [Charging HTTP/2 streams before they get a goroutine](http2-stream-meter.md)
 - [Handshakes, inbound queues and the directory: an allowance per source](peer-admission.md)
 - [The cost of a wake-up](wake-up.md)
 

@@ -34,6 +34,8 @@ const (
 	maxProxyTokenBytes   = 16 << 10
 	maxProxyConnections  = 8192
 	proxyShutdownTimeout = 5 * time.Second
+	// proxyWriteTimeout is long because a slow reader's kernel accepts more only after hundreds of kilobytes have been consumed.
+	proxyWriteTimeout = time.Minute
 )
 
 type proxyOptions struct {
@@ -173,7 +175,7 @@ func recordProxyUpgrade(wallet *openedWallet) (time.Time, error) {
 
 // openListener loads renewed certificates until the command ends.
 func (o *proxyOptions) openListener(command *cobra.Command, address *net.TCPAddr) (listener net.Listener, url string, err error) {
-	if listener, err = net.ListenTCP("tcp", address); err != nil {
+	if listener, err = httpserver.ListenTCP(command.Context(), address.String()); err != nil {
 		return nil, "", err
 	}
 	if o.certificate.CertificatePath == "" {
@@ -187,7 +189,7 @@ func (o *proxyOptions) openListener(command *cobra.Command, address *net.TCPAddr
 			command.PrintErrln("Keeping the previous TLS certificate:", err)
 		}
 	})
-	config := &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return o.certificate.GetCurrent(), nil }}
+	config := httpserver.NewTLSConfig(func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return o.certificate.GetCurrent(), nil })
 	return tlsListener{listener, config}, "https://" + listener.Addr().String(), nil
 }
 
@@ -220,7 +222,9 @@ func serveUntilDone(ctx context.Context, listener net.Listener, handler http.Han
 	server := httpserver.New(handler)
 	server.BaseContext = func(net.Listener) context.Context { return ctx }
 	failure := make(chan error, 1)
-	var limited net.Listener = httpserver.NewListener(listener, maxConnections)
+	shared := httpserver.NewListener(listener, maxConnections)
+	shared.WriteTimeout = proxyWriteTimeout
+	var limited net.Listener = shared
 	if secured, isTLS := listener.(tlsListener); isTLS {
 		limited = tls.NewListener(limited, secured.config)
 	}

@@ -65,8 +65,8 @@ func (c *Connection) chargePendingInput() bool {
 	return c.pending.lease.Resize(int64(min(c.pending.byteCount, maxPendingCharge)))
 }
 
-// AdmitClientHello is the tls.Config.GetConfigForClient of a server of New.
-func AdmitClientHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+// admitClientHello exempts an ordinary ClientHello from the pool.
+func admitClientHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if len(hello.SupportedProtos) > maxProtocolNames {
 		return nil, fmt.Errorf("the ClientHello has %d ALPN names, expected at most %d", len(hello.SupportedProtos), maxProtocolNames)
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
@@ -40,6 +41,22 @@ func TestRequestWithTooManyFieldsIsRefused(t *testing.T) {
 }
 
 func TestClientHelloWithTooManyProtocolsIsRefused(t *testing.T) {
-	_, err := AdmitClientHello(&tls.ClientHelloInfo{SupportedProtos: make([]string, maxProtocolNames+1)})
+	_, err := admitClientHello(&tls.ClientHelloInfo{SupportedProtos: make([]string, maxProtocolNames+1)})
 	require.ErrorContains(t, err, "ALPN names")
+}
+
+func TestOrdinaryTLSConnectionsAreNotCharged(t *testing.T) {
+	const connectionCount = 20
+	server := httptest.NewUnstartedServer(nil)
+	listener := NewListener(server.Listener, connectionCount)
+	server.Config, server.Listener, server.TLS = New(http.NotFoundHandler()), listener, NewTLSConfig(nil)
+	server.StartTLS()
+	defer server.Close()
+	dialer := tls.Dialer{Config: server.Client().Transport.(*http.Transport).TLSClientConfig}
+	for range connectionCount {
+		connection, err := dialer.DialContext(t.Context(), "tcp", listener.Addr().String())
+		require.NoError(t, err)
+		defer connection.Close()
+		require.Zero(t, listener.pendingPool.GetUsage())
+	}
 }

@@ -15,7 +15,7 @@ import (
 const (
 	// ReadTimeout bounds the TLS handshake, and the headers and body of one request.
 	ReadTimeout = 15 * time.Second
-	// WriteTimeout is the longest time for which a client may block one write of a response.
+	// WriteTimeout is the default of Listener.WriteTimeout.
 	WriteTimeout   = 10 * time.Second
 	idleTimeout    = time.Minute
 	maxHeaderBytes = 16 << 10
@@ -25,9 +25,19 @@ type connectionKey struct{}
 
 // New returns a server for handler. It must serve a Listener.
 func New(handler http.Handler) *http.Server {
-	return &http.Server{
+	server := &http.Server{
 		Handler: trackRequests(handler), ConnContext: attachConnection, ConnState: trackIdleState,
 		ReadTimeout: ReadTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+	}
+	meterStreams(server)
+	return server
+}
+
+// NewTLSConfig returns the TLS settings for a server of New, which negotiates one of protocols.
+func NewTLSConfig(getCertificate func(*tls.ClientHelloInfo) (*tls.Certificate, error), protocols ...string) *tls.Config {
+	return &tls.Config{
+		GetCertificate: getCertificate, GetConfigForClient: admitClientHello, NextProtos: protocols,
+		DynamicRecordSizingDisabled: true, // Each record is one write, and a client can use no part of a response early.
 	}
 }
 
@@ -88,7 +98,7 @@ func trackRequests(next http.Handler) http.Handler {
 		defer body.endRequest()
 		tracked := *request // The server inspects the type of the original's Body.
 		tracked.Body = body
-		timed := &timedWriter{ResponseWriter: writer}
+		timed := &timedWriter{ResponseWriter: writer, timeout: body.connection.listener.WriteTimeout}
 		if request.ProtoMajor == 1 {
 			timed.serial = body.connection
 		}
@@ -96,7 +106,7 @@ func trackRequests(next http.Handler) http.Handler {
 		if request.ProtoMajor == 1 {
 			body.connection.resetPendingInput(false)
 			// The server writes the buffered rest of the response after the handler returns.
-			_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(WriteTimeout))
+			_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(timed.timeout))
 		}
 	})
 }

@@ -120,7 +120,9 @@ func TestWriteToAStuckReaderTimesOut(t *testing.T) {
 			_, err := writer.Write([]byte("unread"))
 			require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 		}))
-		ctx := server.ConnContext(t.Context(), &Connection{lease: fairshare.NewPool(1, minIdleUnit).NewLease(fairshare.Source{}, nil)})
+		ctx := server.ConnContext(t.Context(), &Connection{
+			listener: NewListener(nil, 1), lease: fairshare.NewPool(1, minIdleUnit).NewLease(fairshare.Source{}, nil),
+		})
 		request := httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil)
 		server.Handler.ServeHTTP(pipeWriter{httptest.NewRecorder(), connection}, request)
 		require.Equal(t, WriteTimeout, time.Since(startedAt))

@@ -18,6 +18,9 @@ const (
 	// userTimeoutMillis closes a connection whose data stays unacknowledged. No write of a feed blocks after its client has vanished,
 	// because its messages fit the socket's buffer.
 	userTimeoutMillis = 60_000
+	// maxUnsentBytes lets a blocked write continue as soon as its client has read that much. The kernel otherwise waits until a third
+	// of a send buffer of megabytes is free, so a slow reader would look like a stuck one.
+	maxUnsentBytes = 32 << 10
 )
 
 // DeferAccept is a net.ListenConfig.Control for protocols in which the client sends first. The kernel then holds as many
@@ -57,7 +60,8 @@ func listenSocket(ctx context.Context, address string, isFirst bool) (net.Listen
 			err = sharePort(socket)
 		}
 		return errors.Join(err, DeferAccept(network, address, socket),
-			setOption(socket, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMillis))
+			setOption(socket, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, userTimeoutMillis),
+			setOption(socket, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes))
 	}}
 	settings.SetMultipathTCP(false) // Its fallback to TCP adds kernel work to each connection.
 	listener, err := settings.Listen(ctx, "tcp", address)

@@ -8,22 +8,26 @@ import (
 // minCorkedBytes is the size from which a write consists of at least three TLS records, each of which would end a packet.
 const minCorkedBytes = 20 << 10
 
+// writeChunkBytes is the progress that restarts the timeout of a write.
+const writeChunkBytes = 32 << 10
+
 // timedWriter aborts a response whose client stops reading. A deadline for each write would cost an
 // HTTP/2 stream two messages to its connection's goroutine, so a timer sets one only when it is due.
 type timedWriter struct {
 	http.ResponseWriter
 	serial  *Connection // Nil under HTTP/2, whose own goroutine writes.
+	timeout time.Duration
 	timer   *time.Timer
 	aborted chan struct{}
 }
 
 func (w *timedWriter) startTimer() {
 	if w.timer != nil {
-		w.timer.Reset(WriteTimeout)
+		w.timer.Reset(w.timeout)
 		return
 	}
 	w.aborted = make(chan struct{}, 1)
-	w.timer = time.AfterFunc(WriteTimeout, func() {
+	w.timer = time.AfterFunc(w.timeout, func() {
 		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now()) // The blocked write reports the failure.
 		w.aborted <- struct{}{}
 	})
@@ -36,14 +40,23 @@ func (w *timedWriter) stopTimer() {
 	}
 }
 
-func (w *timedWriter) Write(data []byte) (int, error) {
-	w.startTimer()
-	defer w.stopTimer()
+func (w *timedWriter) Write(data []byte) (totalCount int, err error) {
 	if w.serial != nil && len(data) >= minCorkedBytes {
 		setCork(w.serial.TCPConn, true)
 		defer setCork(w.serial.TCPConn, false)
 	}
-	return w.ResponseWriter.Write(data)
+	for isDone := false; !isDone; isDone = err != nil || totalCount == len(data) {
+		var count int
+		count, err = w.writeChunk(data[totalCount:min(len(data), totalCount+writeChunkBytes)])
+		totalCount += count
+	}
+	return totalCount, err
+}
+
+func (w *timedWriter) writeChunk(chunk []byte) (int, error) {
+	w.startTimer()
+	defer w.stopTimer()
+	return w.ResponseWriter.Write(chunk)
 }
 
 // FlushError is called by http.ResponseController.

@@ -7,14 +7,6 @@
 | 4,000 ClientHellos of 61 KB at the peer port | Each was parsed and held while it waited for its ticket check | A handshake may read 6 KiB, and have 8 ALPN names | `TestOversizedClientHelloGetsNoKeyExchange` |
 | The same at the API | A handshake was charged only CPU time | Input outside of a handler is leased from a pool that sources share, beyond 1 KiB and an ordinary ClientHello. That may have 16 ALPN names. | `TestClientHelloWithTooManyProtocolsIsRefused`, `TestIncompleteHeadersOfOneSourceAreBounded` |
 | 4,000 unfinished headers of 3,700 fields | net/http builds a map of 300 KB from each, before any budget | The same pool. A complete header may have 100 fields. | The latter, and `TestRequestWithTooManyFieldsIsRefused` |
-| HTTP/2 requests that net/http refuses by itself, with a stream window of 0 | Its own handler blocks on the response, and no code of ours runs | **None** | `TestKnownIssueInvalidStreamsExhaustAGateway` |
+| HTTP/2 requests that net/http refuses by itself, with a stream window of 0 | Its own handler blocks on the response, and no code of ours runs | [Streams are counted in the frames](../http2-stream-meter.md) | `TestBlockedStreamsDoNotExhaustAServer` |
 
 **Cost.** Two more uncontended locks per read and per request. A request with over 100 header fields gets 431.
-
-**Open: invalid streams.** net/http has no hook for these streams. Three designs were considered, and none was built.
-
-- `Server.WriteTimeout` ends each one after a time, but 13 bytes open the next, so it bounds nothing.
-- A stream's context cannot be counted through `ConnContext`, because the HTTP/2 server puts a context of its own in between.
-- Counting frames needs the plaintext, so the gateway would have to terminate TLS below net/http. That changes every request's path, and there was no time to test it.
-
-A reverse proxy that terminates HTTP/2 receives those streams instead. The finder also took a gateway to 869 MiB with request bodies that no handler reads, which it survived in three runs.

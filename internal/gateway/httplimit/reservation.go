@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/httpserver"
 	"github.com/nalora/nalora/internal/httpserver/fairshare"
 )
 
@@ -21,14 +22,15 @@ const maxDetachedBytes = 256 << 10
 
 // reservation is the memory that one request is charged for.
 type reservation struct {
-	meter      *meter
-	source     fairshare.Source
-	controller *http.ResponseController
-	header     http.Header
-	isHTTP1    bool
-	cancel     context.CancelCauseFunc
-	lease      *fairshare.Lease
-	baseBytes  int64 // The size of lease without a response.
+	meter         *meter
+	source        fairshare.Source
+	controller    *http.ResponseController
+	header        http.Header
+	isHTTP1       bool
+	cancel        context.CancelCauseFunc
+	releaseStream func() // It returns an HTTP/2 stream to its connection's charge, when the request has no lease any more.
+	lease         *fairshare.Lease
+	baseBytes     int64 // The size of lease without a response.
 
 	// mutex keeps revoke from using controller after the handler has returned.
 	mutex                   sync.Mutex
@@ -45,7 +47,7 @@ func newReservation(writer http.ResponseWriter, request *http.Request, requestMe
 	r := &reservation{
 		meter: requestMeter, source: requestMeter.client.selectSource(resourceMemory),
 		controller: http.NewResponseController(writer), header: writer.Header(), isHTTP1: request.ProtoMajor == 1,
-		cancel: cancel, isReceiving: request.ContentLength != 0,
+		cancel: cancel, isReceiving: request.ContentLength != 0, releaseStream: httpserver.ClaimStream(ctx),
 	}
 	return r, request.WithContext(context.WithValue(ctx, reservationKey{}, r))
 }
@@ -147,6 +149,7 @@ func (r *reservation) revoke() {
 	if r.isReleased {
 		return
 	}
+	r.releaseStream()
 	r.cancel(newOverloadRefusal().BuildError())
 	// The deadlines fail only on a closed connection.
 	if r.isReceiving {
@@ -157,6 +160,7 @@ func (r *reservation) revoke() {
 
 // limitRefusalTime prepares the response for a refusal of the limiter.
 func (r *reservation) limitRefusalTime() {
+	r.releaseStream()
 	if r.isHTTP1 {
 		// The server would otherwise wait for the rest of the body before it responds.
 		r.header.Set("Connection", "close")
@@ -165,6 +169,7 @@ func (r *reservation) limitRefusalTime() {
 }
 
 func (r *reservation) release() {
+	r.releaseStream()
 	r.lease.Release()
 	r.cancel(nil)
 	r.mutex.Lock()
