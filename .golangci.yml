@@ -87,6 +87,10 @@ linters:
           deny:
             - {pkg: github.com/nalora/nalora/internal/core/ledger, desc: consensus knows nothing of accounts}
             - {pkg: github.com/nalora/nalora/internal/core/chain, desc: consensus knows nothing of accounts}
+        storage:
+          files: ["**/internal/storage/**", "**/internal/core/chain/*/*.go", "!**/chaintest/**", "!$test"]
+          deny:
+            - {pkg: github.com/nalora/nalora/internal/core/chain$, desc: chain imports its stores and not the reverse}
         ledger:
           files: ["**/internal/core/ledger/**", "!$test"]
           deny:

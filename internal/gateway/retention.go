@@ -10,6 +10,7 @@ import (
 
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/storage/store"
 )
 
@@ -45,7 +46,7 @@ func (l *expiryLimit) loadMarker(now time.Time, blocks *chain.Chain, chainConfig
 	path, logger := filepath.Join(chainConfig.Directory, retentionMarkerName), cmp.Or(chainConfig.Logger, slog.New(slog.DiscardHandler))
 	_, err := chainConfig.FS.Stat(path)
 	switch l.hasMarker = err == nil; {
-	case l.hasMarker || blocks.ReadArchiveStart(chain.ArchivedReceipts) != 0:
+	case l.hasMarker || blocks.ReadArchiveStart(blockstore.ArchivedReceipts) != 0:
 	case blocks.GetFirstHeight() <= 1 || (chainConfig.Retention > 0 && isFirstBlockOlderThan(now, blocks, chainConfig.Retention)):
 		l.hasMarker = true
 		if err := store.ReplaceFile(chainConfig.FS, path, nil); err != nil { // A full disk must not prevent the start.
@@ -66,7 +67,7 @@ func isFirstBlockOlderThan(now time.Time, blocks *chain.Chain, age time.Duration
 // computeHeight rests on the oldest stored block, which has expired if a retention has deleted its predecessor.
 func (l *expiryLimit) computeHeight(now time.Time, blocks *chain.Chain, retention time.Duration) uint64 {
 	isExpired := retention > 0 && isFirstBlockOlderThan(now, blocks, retention)
-	switch archiveStart := blocks.ReadArchiveStart(chain.ArchivedReceipts); {
+	switch archiveStart := blocks.ReadArchiveStart(blockstore.ArchivedReceipts); {
 	case archiveStart != 0 && isExpired:
 		return blocks.GetFirstHeight()
 	case archiveStart != 0:

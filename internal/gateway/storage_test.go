@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/core/chain/chaintest"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
@@ -142,7 +143,7 @@ func TestReceiptsOfARemovedArchiveHaveNotExpired(t *testing.T) {
 		}
 		node := chaintest.NewNode(t, source, chain.Config{Retention: time.Microsecond, Limits: chain.Limits{CheckpointBlocks: 2}})
 		node.AdvanceToTip()
-		require.NoError(t, errors.Join(node.SaveArchiveStart(chain.ArchivedReceipts, test.archiveStart), node.Close()))
+		require.NoError(t, errors.Join(node.SaveArchiveStart(blockstore.ArchivedReceipts, test.archiveStart), node.Close()))
 		if test.hasMarker {
 			former, err := openStorage(node.Config, receiptstore.Config{}, nil)
 			require.NoError(t, err)

@@ -16,18 +16,13 @@ func (c *Chain) checkNotAbandoned(finalization *protocol.Certificate) error {
 	return nil
 }
 
-// CountDeletedEntries returns the number of outbox entries that no node of the shard with channel stores any longer.
-func CountDeletedEntries(channel *protocol.Channel) uint64 {
-	return channel.Acknowledged &^ (outboxPageEntries - 1)
-}
-
 // HasOutboxPrefix reports whether prefix is the tree of the head's first entries for destination, including all deleted ones.
 func (c *Chain) HasOutboxPrefix(destination protocol.ShardID, prefix protocol.Tree) (bool, error) {
-	box := c.published.Load().outboxes[destination]
-	if prefix.Size < box.base.Size {
+	box := c.store.GetView().Outboxes[destination]
+	if prefix.Size < box.Base.Size {
 		return false, nil
 	}
-	frontier, err := c.readOutboxPrefix(box, destination, min(prefix.Size, box.getSize()))
+	frontier, err := c.store.ReadOutboxPrefix(box, destination, min(prefix.Size, box.GetSize()))
 	for _, result := range c.speculative {
 		leaves := result.OutboxLeaves[destination]
 		frontier = frontier.Extend(leaves[:min(uint64(len(leaves)), prefix.Size-frontier.Size)]...)

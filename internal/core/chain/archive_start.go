@@ -6,17 +6,11 @@ import (
 	"github.com/nalora/nalora/internal/storage/store"
 )
 
-const (
-	archiveStartPrefix = "archive-start-"
-	// ArchivedBlocks is the kind of the archive's objects that hold blocks.
-	ArchivedBlocks = "blocks"
-	// ArchivedReceipts is the kind of those that hold receipts.
-	ArchivedReceipts = "receipts"
-)
+const archiveStartPrefix = "archive-start-"
 
 // ReadArchiveStart returns the height that SaveArchiveStart has stored for kind, or zero. It is safe off the loop.
 func (c *Chain) ReadArchiveStart(kind string) (height uint64) {
-	if file, err := c.config.FS.Open(c.files.getPath(archiveStartPrefix + kind)); err == nil {
+	if file, err := c.config.FS.Open(c.store.GetPath(archiveStartPrefix + kind)); err == nil {
 		_, _ = fmt.Fscan(file, &height)
 		_ = file.Close() // Nothing was written.
 	}
@@ -27,9 +21,9 @@ func (c *Chain) ReadArchiveStart(kind string) (height uint64) {
 // earlier blocks before there was an archive. It is safe off the loop.
 func (c *Chain) SaveArchiveStart(kind string, height uint64) error {
 	return c.runGuarded(func() error {
-		if err := store.MakeDirectory(c.config.FS, c.files.directory); err != nil {
+		if err := store.MakeDirectory(c.config.FS, c.directory); err != nil {
 			return err
 		}
-		return store.ReplaceFile(c.config.FS, c.files.getPath(archiveStartPrefix+kind), fmt.Appendln(nil, height))
+		return store.ReplaceFile(c.config.FS, c.store.GetPath(archiveStartPrefix+kind), fmt.Appendln(nil, height))
 	})
 }

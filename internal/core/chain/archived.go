@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -21,7 +22,7 @@ type Archive interface {
 	// IsReplayNeeded reports whether Config.OnBackfill needs archived blocks, because no other node has archived their receipts.
 	IsReplayNeeded() bool
 	// ReadBlock blocks on the network. It verifies the result with trusted.CheckHeaderHash.
-	ReadBlock(trusted *Chain, height uint64) (*protocol.Block, error)
+	ReadBlock(trusted blockstore.Reader, height uint64) (*protocol.Block, error)
 }
 
 // GetArchive returns Config.Archive, which may be nil.
@@ -36,14 +37,14 @@ func (c *Chain) startRelease(now time.Time) {
 		c.reclaimReplayedBlocks()
 	}
 	stored := c.manifest.Load()
-	boundary := retentionBoundary{height: min(c.config.Archive.GetReleasedHeight(), stored.restart.header.Height+1)}
-	if boundary.height <= stored.firstHeight {
+	boundary := retentionBoundary{height: min(c.config.Archive.GetReleasedHeight(), stored.restart.Header.Height+1)}
+	if boundary.height <= stored.FirstHeight {
 		return
 	}
 	c.runTask(&c.maintenance.release, "find the oldest block to keep", func() error {
-		record, log, err := c.readCommitRecord(boundary.height)
-		if err == nil && log == c.files.blocks {
-			boundary.position = record.blockPosition
+		record, log, err := c.store.ReadCommitRecord(boundary.height)
+		if err == nil && log == c.store.BlockLog {
+			boundary.position = record.BlockPosition
 		} else if errors.Is(err, ErrUnavailable) { // The next boundary frees the log.
 			return nil
 		}
@@ -60,10 +61,10 @@ func (c *Chain) startRelease(now time.Time) {
 func (c *Chain) reclaimReplayedBlocks() {
 	stored, releasedHeight := c.manifest.Load(), c.config.Archive.GetReleasedHeight()
 	fallback := &c.saved[fallbackManifest].Load().restart
-	if id := stored.restart.id; fallback.id != id && stored.soleCheckpointID != id && releasedHeight > fallback.header.Height+1 {
-		c.updateManifest(true, func(next *manifest) { next.soleCheckpointID = next.restart.id })
+	if id := stored.restart.ID; fallback.ID != id && stored.soleCheckpointID != id && releasedHeight > fallback.Header.Height+1 {
+		c.updateManifest(true, func(next *manifest) { next.soleCheckpointID = next.restart.ID })
 	}
-	if firstHeight := stored.restart.header.Height + 1; releasedHeight > max(firstHeight, c.maintenance.dueHeight+1) &&
+	if firstHeight := stored.restart.Header.Height + 1; releasedHeight > max(firstHeight, c.maintenance.dueHeight+1) &&
 		c.EstimateBytesFrom(firstHeight) >= c.EstimateBytesFrom(releasedHeight)+c.config.Limits.CheckpointBytes/4 {
 		c.maintenance.dueHeight = min(releasedHeight-1, c.GetCommitted().Header.Height)
 	}

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
+	"github.com/nalora/nalora/internal/core/chain/checkpoint"
+	"github.com/nalora/nalora/internal/core/chain/damage"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/storage/store"
 )
@@ -21,7 +24,7 @@ const (
 
 // replay is the blocks above base and below end, which are still owed to Config.OnBackfill. Its end identifies it.
 type replay struct {
-	base checkpoint
+	base checkpoint.Checkpoint
 	end  uint64
 }
 
@@ -31,7 +34,7 @@ type replayer struct {
 	active      replay            // The replay to which state belongs.
 	nextHeights map[uint64]uint64 // The height at which each replay has stopped, by its end.
 	// While a job runs, it owns the next group.
-	state       *SecondState
+	state       *checkpoint.SecondState
 	unsavedCost int
 }
 
@@ -41,7 +44,7 @@ func (r *replayer) closeState() {
 }
 
 func (r *replayer) getNextHeight(owed *replay) uint64 {
-	return max(owed.base.header.Height+1, r.nextHeights[owed.end])
+	return max(owed.base.Header.Height+1, r.nextHeights[owed.end])
 }
 
 // setReplay adds owed, or replaces the replay with its end.
@@ -68,19 +71,19 @@ func (c *Chain) RequestReplay(heights store.Range) {
 // keepReplayBase keeps the checkpoint of point if the chain has passed a multiple of replayBaseSpacing intervals since the last one.
 func (c *Chain) keepReplayBase(next *manifest, point *restartPoint) {
 	limits, previous := &c.config.Limits, &c.maintenance.lastSnapshot
-	blockSpacing, byteSpacing := replayBaseSpacing*limits.CheckpointBlocks, replayBaseSpacing*max(limits.CheckpointBytes, point.bytes)
-	if c.config.OnBackfill != nil && (point.header.Height/blockSpacing > previous.height/blockSpacing ||
+	blockSpacing, byteSpacing := replayBaseSpacing*limits.CheckpointBlocks, replayBaseSpacing*max(limits.CheckpointBytes, point.Bytes)
+	if c.config.OnBackfill != nil && (point.Header.Height/blockSpacing > previous.height/blockSpacing ||
 		point.replayPosition/byteSpacing > previous.replayPosition/byteSpacing) {
-		next.replayBases = append(next.replayBases, point.checkpoint)
+		next.replayBases = append(next.replayBases, point.Checkpoint)
 	}
 }
 
 // findReplayBase returns the newest checkpoint below height whose successor retention has not deleted, or else the genesis.
-func (c *Chain) findReplayBase(height uint64) (found checkpoint) {
+func (c *Chain) findReplayBase(height uint64) (found checkpoint.Checkpoint) {
 	stored := c.manifest.Load()
-	recent := []checkpoint{c.saved[fallbackManifest].Load().restart.checkpoint, stored.restart.checkpoint}
+	recent := []checkpoint.Checkpoint{c.saved[fallbackManifest].Load().restart.Checkpoint, stored.restart.Checkpoint}
 	for _, base := range slices.Concat(stored.replayBases, recent) {
-		if baseHeight := base.header.Height; found.header.Height < baseHeight && baseHeight < height && baseHeight+1 >= stored.firstHeight {
+		if baseHeight := base.Header.Height; found.Header.Height < baseHeight && baseHeight < height && baseHeight+1 >= stored.FirstHeight {
 			found = base
 		}
 	}
@@ -89,21 +92,21 @@ func (c *Chain) findReplayBase(height uint64) (found checkpoint) {
 
 // restartReplay begins owed at its base. If that is the genesis, the backfill fetches the blocks that retention has deleted.
 func (c *Chain) restartReplay(owed replay) {
-	c.config.Logger.Info("re-executing blocks", "first_height", owed.base.header.Height+1, "last_height", owed.end-1)
+	c.config.Logger.Info("re-executing blocks", "first_height", owed.base.Header.Height+1, "last_height", owed.end-1)
 	delete(c.replayer.nextHeights, owed.end)
 	c.updateManifest(true, func(next *manifest) {
 		next.setReplay(owed)
-		if owed.base.id != 0 || next.firstHeight == 1 || c.config.Archive != nil {
+		if owed.base.ID != 0 || next.FirstHeight == 1 || c.config.Archive != nil {
 			return
 		}
-		first, deleted := next.firstHeight, Gap{NextHash: next.firstHeight, NextBlock: 1, End: next.firstHeight}
-		next.gaps = slices.DeleteFunc(next.gaps, func(gap Gap) bool {
+		first, deleted := next.FirstHeight, blockstore.Gap{NextHash: next.FirstHeight, NextBlock: 1, End: next.FirstHeight}
+		next.Gaps = slices.DeleteFunc(next.Gaps, func(gap blockstore.Gap) bool {
 			if gap.End <= first { // It lacks only hashes.
 				deleted.NextHash = min(deleted.NextHash, gap.NextHash)
 			}
 			return gap.End <= first
 		})
-		next.gaps, next.firstHeight, next.backfillEnd = slices.Insert(next.gaps, 0, deleted), 1, max(next.backfillEnd, first)
+		next.Gaps, next.FirstHeight, next.backfillEnd = slices.Insert(next.Gaps, 0, deleted), 1, max(next.backfillEnd, first)
 		clear(c.maintenance.reclaimedHeights)
 	})
 	if c.replayer.active.end == owed.end {
@@ -113,10 +116,10 @@ func (c *Chain) restartReplay(owed replay) {
 
 // canReplay reports whether the block at height is stored and not known to be damaged, or should come from the archive.
 func (c *Chain) canReplay(stored *manifest, height uint64) bool {
-	if !stored.hasBlock(height) {
+	if !stored.HasBlock(height) {
 		return c.config.Archive != nil && c.config.Archive.IsReplayNeeded()
 	}
-	return !c.damage.isDamaged(kindBlock + RecordID(height))
+	return !c.damage.IsDamaged(damage.KindBlock + damage.RecordID(height))
 }
 
 // selectReplay continues the active replay, unless that waits for a block and another can advance.
@@ -147,7 +150,7 @@ func (c *Chain) startReplay(now time.Time) {
 			if err := c.replayBlocks(stored, owed); err != nil || r.unsavedCost < replayCheckpointCost {
 				return err
 			}
-			owed.base, err = (&checkpointJob{chain: c, id: id, encoder: r.state.encodeCheckpoint()}).writeAll()
+			owed.base, err = (&checkpoint.Job{Store: c.checkpoints, ID: id, Encoder: r.state.EncodeCheckpoint()}).WriteAll()
 			return err
 		})
 		if errors.Is(err, ledger.ErrUnreadableState) {
@@ -162,12 +165,12 @@ func (c *Chain) startReplay(now time.Time) {
 		switch {
 		case !slices.Contains(c.manifest.Load().replays, r.active):
 		case r.state == nil && errors.Is(err, store.ErrDamaged):
-			c.restartReplay(replay{base: c.findReplayBase(owed.base.header.Height), end: owed.end})
+			c.restartReplay(replay{base: c.findReplayBase(owed.base.Header.Height), end: owed.end})
 		case err != nil:
 		case r.nextHeights[owed.end] >= owed.end:
 			delete(r.nextHeights, owed.end)
 			c.updateManifest(true, func(next *manifest) { next.removeReplay(owed.end) })
-		case owed.base.id == id:
+		case owed.base.ID == id:
 			r.active, r.unsavedCost = owed, 0
 			c.updateManifest(true, func(next *manifest) { next.setReplay(owed) })
 		}
@@ -177,7 +180,7 @@ func (c *Chain) startReplay(now time.Time) {
 func (c *Chain) replayBlocks(stored *manifest, owed replay) (err error) {
 	r := &c.replayer
 	if r.state == nil {
-		if r.state, err = c.loadSecondState(owed.base); err != nil {
+		if r.state, err = c.checkpoints.LoadSecondState(owed.base); err != nil {
 			return err
 		}
 	}

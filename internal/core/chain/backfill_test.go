@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/core/chain/chaintest"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
@@ -31,7 +32,7 @@ func TestBackfillRefusesFalseHeightFromRetiredQuorum(t *testing.T) {
 			require.NoError(t, restoreFrom(t, node, source))
 			require.NoError(t, backfillOnce(t, node, source), "header hashes")
 			var backfillErr error
-			runs := []chain.Run{{Last: protocol.HeaderProof{Certified: *certified}, Blocks: blocks}}
+			runs := []blockstore.Run{{Last: protocol.HeaderProof{Certified: *certified}, Blocks: blocks}}
 			node.BackfillBlocks(node.ListGaps()[0], runs, func(_ time.Time, err error) { backfillErr = err })
 			node.RunJobs()
 			require.NoError(t, node.Err())
@@ -73,7 +74,7 @@ func TestSecondGapIsReplayedWhileFirstGapIsOpen(t *testing.T) {
 		} else {
 			run, err := source.ReadRun(gap.NextBlock, 1)
 			require.NoError(t, err)
-			node.BackfillBlocks(gap, []chain.Run{*run}, requireSuccess)
+			node.BackfillBlocks(gap, []blockstore.Run{*run}, requireSuccess)
 		}
 		node.RunJobs()
 	}

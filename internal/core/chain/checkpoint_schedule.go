@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/chain/checkpoint"
+	"github.com/nalora/nalora/internal/core/chain/damage"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/storage/store"
 )
@@ -15,6 +17,9 @@ import (
 // largeStateFactor is the size of a large state, as a multiple of Limits.IncrementBytes.
 const largeStateFactor = 64
 
+// checkpointStepInterval spaces the steps of a checkpoint, so that it takes a small share of a busy core.
+const checkpointStepInterval = 100 * time.Millisecond
+
 // checkpointSchedule decides when to write a snapshot or an increment.
 type checkpointSchedule struct {
 	// snapshot and increment are being written. Either can be nil.
@@ -22,10 +27,10 @@ type checkpointSchedule struct {
 	lastSnapshot        snapshotMark
 	// newest is the checkpoint that the next increment extends. It is not in effect if increments of the previous one have
 	// overtaken its snapshot, and its ID is then reserved.
-	newest checkpoint
+	newest checkpoint.Checkpoint
 	// changes holds the modifications since newest. It and newestPaged are nil if newest is plain, and so cannot be extended.
 	changes     *ledger.ChangeSet
-	newestPaged *pagedCheckpoint
+	newestPaged *checkpoint.Paged
 	dueHeight   uint64 // The deletion of blocks needs a checkpoint at or above it.
 }
 
@@ -37,7 +42,7 @@ type snapshotMark struct {
 
 // unfinishedCheckpoint is a snapshot or an increment with what the manifest needs once it is written.
 type unfinishedCheckpoint struct {
-	checkpointJob
+	checkpoint.Job
 	reservationID uint64
 	point         restartPoint
 	changes       *ledger.ChangeSet // The modifications since point.
@@ -51,20 +56,20 @@ type unfinishedCheckpoint struct {
 func (c *Chain) resetCheckpoints(point *restartPoint, snapshotBytes uint64) {
 	m := &c.maintenance
 	mark := point
-	if snapshotBytes < point.bytes { // The fallback was the last increment of the previous checkpoint, so it is near the snapshot.
+	if snapshotBytes < point.Bytes { // The fallback was the last increment of the previous checkpoint, so it is near the snapshot.
 		mark = &c.saved[fallbackManifest].Load().restart
 	}
-	m.lastSnapshot = snapshotMark{height: mark.header.Height, bytes: snapshotBytes, replayPosition: mark.replayPosition}
+	m.lastSnapshot = snapshotMark{height: mark.Header.Height, bytes: snapshotBytes, replayPosition: mark.replayPosition}
 	for _, job := range m.listJobs() {
 		job.isObsolete = true
 	}
-	c.setNewestCheckpoint(point.checkpoint, c.files.accounts, c.trackChanges(c.files.accounts))
+	c.setNewestCheckpoint(point.Checkpoint, c.accounts, c.trackChanges(c.accounts))
 }
 
-func (c *Chain) setNewestCheckpoint(newest checkpoint, paged *pagedCheckpoint, changes *ledger.ChangeSet) {
+func (c *Chain) setNewestCheckpoint(newest checkpoint.Checkpoint, paged *checkpoint.Paged, changes *ledger.ChangeSet) {
 	m := &c.maintenance
 	m.changes.Release()
-	c.releaseID(m.newest.id)
+	c.releaseID(m.newest.ID)
 	m.newest, m.newestPaged, m.changes = newest, paged, changes
 }
 
@@ -79,16 +84,17 @@ func (s *checkpointSchedule) listJobs() (jobs []*unfinishedCheckpoint) {
 
 // isLargeState is safe off the loop.
 func (c *Chain) isLargeState(accountCount uint64) bool {
-	return accountCount*accountBytes/largeStateFactor >= c.config.Limits.IncrementBytes || accountCount > uint64(c.getResidentLimit())
+	return accountCount*accountBytes/largeStateFactor >= c.config.Limits.IncrementBytes ||
+		accountCount > uint64(c.checkpoints.GetResidentLimit())
 }
 
 func (c *Chain) canWriteIncrements() bool {
 	committed := c.state.Committed()
-	isLarge := c.isLargeState(committed.CountAccounts()) || c.state.CountResidentAccounts() > c.getResidentLimit()
-	return c.files.accounts != nil || (isLarge && committed.SupportsIncrements())
+	isLarge := c.isLargeState(committed.CountAccounts()) || c.state.CountResidentAccounts() > c.checkpoints.GetResidentLimit()
+	return c.accounts != nil || (isLarge && committed.SupportsIncrements())
 }
 
-func (c *Chain) trackChanges(paged *pagedCheckpoint) *ledger.ChangeSet {
+func (c *Chain) trackChanges(paged *checkpoint.Paged) *ledger.ChangeSet {
 	if paged == nil {
 		return nil
 	}
@@ -97,7 +103,7 @@ func (c *Chain) trackChanges(paged *pagedCheckpoint) *ledger.ChangeSet {
 
 func (c *Chain) isCheckpointDamaged() bool {
 	for index := range c.saved {
-		if c.damage.isDamaged(kindCheckpoint + RecordID(c.saved[index].Load().restart.id)) {
+		if c.damage.IsDamaged(damage.KindCheckpoint + damage.RecordID(c.saved[index].Load().restart.ID)) {
 			return true
 		}
 	}
@@ -107,11 +113,11 @@ func (c *Chain) isCheckpointDamaged() bool {
 func (c *Chain) isSnapshotDue() bool {
 	m, restart := &c.maintenance, &c.manifest.Load().restart
 	// A snapshot starts only once the previous one is in effect, so at most three exist at a time.
-	if m.changes != nil && m.newest.id != restart.id && !c.isCheckpointDamaged() {
+	if m.changes != nil && m.newest.ID != restart.ID && !c.isCheckpointDamaged() {
 		return false
 	}
 	// The state in memory is intact, so a new snapshot replaces whatever a restart could not read.
-	if c.damage.state.Load().maxHeight > restart.header.Height || c.isCheckpointDamaged() {
+	if c.damage.GetState().MaxHeight > restart.Header.Height || c.isCheckpointDamaged() {
 		return true
 	}
 	if m.changes == nil && c.canWriteIncrements() {
@@ -121,11 +127,11 @@ func (c *Chain) isSnapshotDue() bool {
 	if height <= m.lastSnapshot.height {
 		return false
 	}
-	if restart.header.Height < m.dueHeight {
+	if restart.Header.Height < m.dueHeight {
 		return true
 	}
-	logEnd := c.files.blocks.GetEnd()
-	byteCount := max(logEnd-min(logEnd, m.lastSnapshot.replayPosition), m.newest.bytes-m.lastSnapshot.bytes)
+	logEnd := c.store.BlockLog.GetEnd()
+	byteCount := max(logEnd-min(logEnd, m.lastSnapshot.replayPosition), m.newest.Bytes-m.lastSnapshot.bytes)
 	blockLimit := limits.CheckpointBlocks * max(1, m.lastSnapshot.bytes/limits.CheckpointBytes)
 	if m.changes == nil {
 		blockLimit = min(blockLimit, limits.ReplayBlocks)
@@ -137,34 +143,38 @@ func (c *Chain) isSnapshotDue() bool {
 
 func (c *Chain) isIncrementDue() bool {
 	m, restart := &c.maintenance, &c.manifest.Load().restart
-	if m.changes == nil || c.damage.isDamaged(kindCheckpoint+RecordID(m.newest.id)) {
+	if m.changes == nil || c.damage.IsDamaged(damage.KindCheckpoint+damage.RecordID(m.newest.ID)) {
 		return false
 	}
-	if m.newest.id != restart.id {
+	if m.newest.ID != restart.ID {
 		return true
 	}
-	blockCount, limits := c.GetCommitted().Header.Height-restart.header.Height, &c.config.Limits
-	hasLogGrown := c.files.blocks.GetEnd()-restart.replayPosition >= limits.IncrementBytes
+	blockCount, limits := c.GetCommitted().Header.Height-restart.Header.Height, &c.config.Limits
+	hasLogGrown := c.store.BlockLog.GetEnd()-restart.replayPosition >= limits.IncrementBytes
 	isDue := blockCount >= limits.CheckpointBlocks || (hasLogGrown && blockCount > limits.CheckpointBlocks/256) ||
-		(blockCount > 0 && c.state.CountPinnedRecords() > c.getPinnedLimit()/4)
+		(blockCount > 0 && c.state.CountPinnedRecords() > c.checkpoints.GetPinnedLimit()/4)
 	return isDue && !c.isCheckpointDamaged()
 }
 
 func (c *Chain) beginSnapshot() *unfinishedCheckpoint {
 	if !c.canWriteIncrements() {
-		return c.beginCheckpoint(checkpoint{}, nil, c.state.EncodeSnapshot())
+		return c.beginCheckpoint(checkpoint.Checkpoint{}, nil, c.state.EncodeSnapshot())
 	}
-	return c.beginCheckpoint(checkpoint{}, c.newPagedCheckpoint(c.maintenance.nextID), c.state.EncodeIndexedSnapshot())
+	return c.beginCheckpoint(checkpoint.Checkpoint{}, c.checkpoints.NewPaged(c.maintenance.nextID), c.state.EncodeIndexedSnapshot())
 }
 
 // beginCheckpoint returns a job that continues extended with the records of encoder, or starts a checkpoint if extended is zero.
-func (c *Chain) beginCheckpoint(extended checkpoint, paged *pagedCheckpoint, encoder *ledger.CheckpointEncoder) *unfinishedCheckpoint {
-	current, id := c.published.Load(), c.reserveID()
+func (c *Chain) beginCheckpoint(
+	extended checkpoint.Checkpoint, paged *checkpoint.Paged, encoder *ledger.CheckpointEncoder,
+) *unfinishedCheckpoint {
+	current, id := c.store.GetView(), c.reserveID()
 	return &unfinishedCheckpoint{
-		checkpointJob: checkpointJob{chain: c, id: cmp.Or(extended.id, id), begin: extended.bytes, encoder: encoder, paged: paged},
+		Job: checkpoint.Job{
+			Store: c.checkpoints, ID: cmp.Or(extended.ID, id), Begin: extended.Bytes, Encoder: encoder, Paged: paged,
+		},
 		reservationID: id, changes: c.trackChanges(paged),
 		point: restartPoint{
-			certificate: &current.tip.Certificate, outboxes: current.outboxes,
+			certificate: &current.Tip.Certificate, outboxes: current.Outboxes,
 			replayPosition: c.findReplayPosition(), outboxFloor: c.maintenance.reservations[id],
 		},
 	}
@@ -190,8 +200,8 @@ func (c *Chain) advanceCheckpoint(now time.Time) {
 	}
 	c.runTask(&m.checkpoint, "write a checkpoint", func() (err error) {
 		for _, job := range jobs {
-			if job.err = job.writeStep(); job.result != nil {
-				job.retained, job.err = c.findRetentionBoundary(&job.result.header)
+			if job.err = job.WriteStep(); job.Result != nil {
+				job.retained, job.err = c.findRetentionBoundary(&job.Result.Header)
 			}
 			err = errors.Join(err, job.err)
 		}
@@ -214,8 +224,8 @@ func (c *Chain) EstimateUnwrittenBytes() uint64 { return c.unwrittenSnapshotByte
 func (c *Chain) updateUnwrittenBytes() {
 	m := &c.maintenance
 	byteCount := max(c.GetCommitted().CountAccounts()*accountBytes, m.lastSnapshot.bytes)
-	if m.snapshot != nil && m.snapshot.writer.segments != nil {
-		byteCount -= min(byteCount, m.snapshot.writer.segments.GetEnd())
+	if m.snapshot != nil && m.snapshot.Writer.Segments != nil {
+		byteCount -= min(byteCount, m.snapshot.Writer.Segments.GetEnd())
 	}
 	c.unwrittenSnapshotBytes.Store(byteCount)
 }
@@ -223,32 +233,32 @@ func (c *Chain) updateUnwrittenBytes() {
 // finishStep clears *slot unless its job needs another step.
 func (c *Chain) finishStep(slot **unfinishedCheckpoint) {
 	job := *slot
-	if job == nil || (job.err == nil && job.result == nil && !job.isObsolete) {
+	if job == nil || (job.err == nil && job.Result == nil && !job.isObsolete) {
 		return
 	}
 	*slot = nil
 	if job.err != nil || job.isObsolete {
-		job.encoder.Release()
+		job.Encoder.Release()
 		job.changes.Release()
 		c.releaseID(job.reservationID)
 		return
 	}
 	m := &c.maintenance
-	job.point.checkpoint = *job.result
-	c.setNewestCheckpoint(*job.result, job.paged, job.changes)
-	isOvertaken := job.result.header.Height < c.manifest.Load().restart.header.Height
-	if job.paged != nil {
-		job.paged.SetSegments(job.writer.segments)
-		c.state.ExtendPageTable(job.paged.table, job.encoder)
+	job.point.Checkpoint = *job.Result
+	c.setNewestCheckpoint(*job.Result, job.Paged, job.changes)
+	isOvertaken := job.Result.Header.Height < c.manifest.Load().restart.Header.Height
+	if job.Paged != nil {
+		job.Paged.SetSegments(job.Writer.Segments)
+		c.state.ExtendPageTable(job.Paged.Table, job.Encoder)
 	}
 	if !isOvertaken {
 		c.releaseID(job.reservationID)
-		if c.setPagedCheckpoint(job.paged); job.paged != nil {
-			c.state.UsePageTable(job.paged.table, job.changes)
+		if c.setPagedCheckpoint(job.Paged); job.Paged != nil {
+			c.state.UsePageTable(job.Paged.Table, job.changes)
 		}
 	}
 	c.updateManifest(!isOvertaken, func(next *manifest) {
-		if job.begin == 0 {
+		if job.Begin == 0 {
 			c.keepReplayBase(next, &job.point)
 		}
 		if !isOvertaken {
@@ -256,8 +266,8 @@ func (c *Chain) finishStep(slot **unfinishedCheckpoint) {
 			c.applyRetention(next, job.retained)
 		}
 	})
-	if job.begin == 0 {
-		m.lastSnapshot = snapshotMark{height: job.result.header.Height, bytes: job.result.bytes, replayPosition: job.point.replayPosition}
+	if job.Begin == 0 {
+		m.lastSnapshot = snapshotMark{height: job.Result.Header.Height, bytes: job.Result.Bytes, replayPosition: job.point.replayPosition}
 		if m.increment != nil {
 			m.increment.isObsolete = true
 		}

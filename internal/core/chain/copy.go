@@ -3,6 +3,7 @@ package chain
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/nalora/nalora/internal/core/chain/checkpoint"
 	"github.com/nalora/nalora/internal/storage/store"
 )
 
@@ -36,7 +37,7 @@ func (c copier) copyEntry(source string, targets []string, name string, isImmuta
 	children, err := store.ListDirectory(c.sourceFS, sourcePath)
 	for index := 0; err == nil && index < len(children); index++ {
 		isFullSegment := name == "blocks" && index < len(children)-1
-		err = c.copyEntry(sourcePath, targetPaths, children[index], isImmutable || name == checkpointsName || isFullSegment)
+		err = c.copyEntry(sourcePath, targetPaths, children[index], isImmutable || name == checkpoint.DirectoryName || isFullSegment)
 	}
 	return err
 }

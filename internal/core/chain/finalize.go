@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
+	"github.com/nalora/nalora/internal/core/chain/damage"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/protocol"
 )
@@ -34,19 +36,19 @@ func (c *Chain) Finalize(now time.Time, certificate *protocol.Certificate) error
 		pending := path[index]
 		// Retention needs the blocks in order of height, and this one may precede a parent that was lost and fetched again.
 		if pending.position < previousPosition {
-			if pending.position, err = c.files.blocks.Append(c.speculative[index].Block); err != nil {
+			if pending.position, err = c.store.BlockLog.Append(c.speculative[index].Block); err != nil {
 				return err
 			}
 		}
 		previousPosition = pending.position
-		record := commitRecord{header: pending.header, blockPosition: pending.position}
+		record := blockstore.CommitRecord{Header: pending.header, BlockPosition: pending.position}
 		if index == len(path)-1 {
-			record.certificate = certificate
+			record.Certificate = certificate
 		}
-		if pending.commitPosition, err = c.files.blocks.Append(&record); err != nil {
+		if pending.commitPosition, err = c.store.BlockLog.Append(&record); err != nil {
 			return err
 		}
-		c.files.heightIndex.Put(pending.header.Height, location{position: pending.commitPosition}.encodeRow())
+		c.store.HeightIndex.Put(pending.header.Height, blockstore.Location{Position: pending.commitPosition}.EncodeRow())
 	}
 	results, err := c.commitPath(path, certificate)
 	if err != nil {
@@ -84,12 +86,12 @@ func (c *Chain) executePath(hash protocol.Hash, replayBlock blockReplayer) ([]*p
 func (c *Chain) commitPath(path []*pendingBlock, certificate *protocol.Certificate) ([]*ledger.Result, error) {
 	results := slices.Clone(c.speculative[:len(path)])
 	version := results[len(results)-1].Version
-	next := &publishedState{
-		version: version, tip: &protocol.CertifiedHeader{Header: version.Header, Certificate: *certificate},
-		outboxes: slices.Clone(c.published.Load().outboxes),
+	next := &blockstore.View{
+		Version: version, Tip: &protocol.CertifiedHeader{Header: version.Header, Certificate: *certificate},
+		Outboxes: slices.Clone(c.store.GetView().Outboxes),
 	}
 	if version.Header.IsClosing() {
-		if err := c.storeEpoch(next.buildEpochRecord(), &c.documents); err != nil {
+		if err := c.store.StoreEpoch(next.BuildEpochRecord(), &c.documents); err != nil {
 			return nil, err
 		}
 	}
@@ -98,39 +100,17 @@ func (c *Chain) commitPath(path []*pendingBlock, certificate *protocol.Certifica
 		if position := path[index].position; position != backfilledPosition {
 			c.finalPosition = position
 		}
-		c.getAccumulator(kindHistoryNode).appendLeaf(&c.history, result.Version.Hash)
+		c.store.GetAccumulator(damage.KindHistoryNode).AppendLeaf(&c.history, result.Version.Hash)
 		for destination, entries := range result.Outbox {
-			next.outboxes[destination].appendEntries(entries, result.OutboxLeaves[destination])
+			next.Outboxes[destination].AppendEntries(entries, result.OutboxLeaves[destination])
 		}
 	}
-	for destination := range next.outboxes {
-		next.outboxes[destination].dropAcknowledged(version.Channels[destination].Acknowledged)
-		next.outboxes[destination].spillPages(c.files.outbox, c.config.Limits.ResidentOutboxPages)
+	for destination := range next.Outboxes {
+		next.Outboxes[destination].DropAcknowledged(version.Channels[destination].Acknowledged)
+		next.Outboxes[destination].SpillPages(c.store.OutboxLog, c.config.Limits.ResidentOutboxPages)
 	}
 	c.speculative = slices.Delete(c.speculative, 0, len(path))
 	c.prunePending()
-	c.published.Store(next)
+	c.store.Publish(next)
 	return results, nil
-}
-
-// buildEpochRecord requires that the tip is a closing block.
-func (v *publishedState) buildEpochRecord() *epochRecord {
-	return &epochRecord{protocol.EpochChange{Closing: *v.tip, Next: *v.version.Committee}, *v.version.BuildChannelTable()}
-}
-
-// storeEpoch stores a verified record, and extends documents by the document that it names.
-func (c *Chain) storeEpoch(record *epochRecord, documents *protocol.Frontier) error {
-	err := c.appendEpochRecord(record)
-	if err == nil {
-		c.getAccumulator(kindDocumentNode).appendLeaf(documents, protocol.HashValue(&record.change.Next.Document))
-	}
-	return err
-}
-
-func (c *Chain) appendEpochRecord(record *epochRecord) error {
-	position, err := c.files.epochs.Append(record)
-	if err == nil {
-		c.files.epochIndex.Put(record.change.Closing.Header.Epoch, location{position: position}.encodeRow())
-	}
-	return err
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/core/chain/chaintest"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/protocol"
@@ -22,7 +23,7 @@ func TestDeletedBlocksAreCoveredOnlyOnceTheyHaveExpiredHere(t *testing.T) {
 	node.AdvanceToTip()
 	for firstHeight, newestDeleted := range map[uint64]int{4: 3, 100: 5} {
 		expiresAt := reference.Results[newestDeleted].Block.Header.Time.Time().Add(retention)
-		require.False(t, node.IsCoveredBy(&chain.BlockInventory{FirstHeight: firstHeight}))
+		require.False(t, node.IsCoveredBy(&blockstore.Inventory{FirstHeight: firstHeight}))
 		require.False(t, node.HaveBlocksExpired(expiresAt, firstHeight))
 		require.True(t, node.HaveBlocksExpired(expiresAt.Add(time.Second), firstHeight))
 	}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/chain/damage"
+	"github.com/nalora/nalora/internal/core/chain/outbox"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/internal/storage/store"
 )
@@ -43,7 +45,7 @@ type maintenance struct {
 func (c *Chain) reserveID() uint64 {
 	id := c.maintenance.nextID
 	c.maintenance.nextID++
-	c.maintenance.reservations[id] = findOutboxFloor(c.published.Load().outboxes, c.files.outbox.GetEnd())
+	c.maintenance.reservations[id] = outbox.FindFloor(c.store.GetView().Outboxes, c.store.OutboxLog.GetEnd())
 	return id
 }
 
@@ -71,8 +73,8 @@ func (c *Chain) Maintain(now time.Time) {
 	c.startRelease(now)
 	if c.maintenance.save.isIdle(now) && c.savedRevision.Load() < c.maintenance.dueRevision {
 		c.runTask(&c.maintenance.save, "save the manifest", c.saveManifest, func(error) {
-			c.damage.updateState(func(next *damageState) { // A damaged checkpoint may have been replaced.
-				next.unexamined = next.addDamaged(next.unexamined, store.Range{Begin: uint64(kindCheckpoint), End: uint64(kindHistoryNode)})
+			c.damage.UpdateState(func(next *damage.State) { // A damaged checkpoint may have been replaced.
+				next.Unexamined = next.AddDamaged(next.Unexamined, damage.KindCheckpoint.GetKindRange())
 			})
 		})
 	}
@@ -92,7 +94,7 @@ func (c *Chain) runTask(running *task, description string, work func() error, do
 		if err != nil {
 			running.nextAt = now.Add(retryInterval)
 		}
-		if err != nil && !errors.Is(err, ErrUnavailable) { // checkRead has reported the damage.
+		if err != nil && !errors.Is(err, ErrUnavailable) { // CheckRead has reported the damage.
 			if !errors.Is(err, store.ErrDamaged) && !errors.Is(err, ErrMemoryLimit) && running != &c.scrubber.task {
 				c.failedWriteCount.Add(1)
 			}
@@ -107,9 +109,9 @@ func (c *Chain) startFlush(now time.Time) {
 	if !c.maintenance.flush.isIdle(now) {
 		return
 	}
-	blockBytes := c.files.blocks.CountBufferedBytes()
+	blockBytes := c.store.BlockLog.CountBufferedBytes()
 	shouldSyncBlocks := blockBytes >= flushBytes
-	shouldSyncOutbox := c.files.outbox.CountBufferedBytes() >= flushBytes
+	shouldSyncOutbox := c.store.OutboxLog.CountBufferedBytes() >= flushBytes
 	if !now.Before(c.maintenance.flushAt) {
 		c.maintenance.flushAt = now.Add(flushInterval)
 		hasUnsyncedBlocks := !c.wasSynced.Swap(false) && blockBytes > 0
@@ -123,7 +125,7 @@ func (c *Chain) startFlush(now time.Time) {
 			err = c.syncBlocks()
 		}
 		if shouldSyncOutbox {
-			err = errors.Join(err, c.files.outbox.Sync())
+			err = errors.Join(err, c.store.OutboxLog.Sync())
 		}
 		return err
 	}, func(error) {})

@@ -5,24 +5,27 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
+	"github.com/nalora/nalora/internal/core/chain/checkpoint"
+	"github.com/nalora/nalora/internal/core/chain/damage"
+	"github.com/nalora/nalora/internal/core/chain/outbox"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-const maxGaps = 1 << 16
+var tagManifest = codec.Tag{Domain: "MF", Version: 1}
 
 // manifest is the root of the stored data. It is immutable once published.
 type manifest struct {
 	genesisHeader protocol.Header
 	restart       restartPoint
-	ends          logEnds
-	firstHeight   uint64 // Retention has deleted the blocks below it.
-	gaps          []Gap  // In ascending order.
-	backfillEnd   uint64 // The backfill log holds only blocks below it.
-	replays       []replay
+	ends          blockstore.LogEnds
+	blockstore.Inventory
+	backfillEnd uint64 // The backfill log holds only blocks below it.
+	replays     []replay
 	// replayBases are old checkpoints, in ascending order, that bound the work of RequestReplay.
-	replayBases []checkpoint
+	replayBases []checkpoint.Checkpoint
 
 	// The rest is not stored.
 	revision uint64
@@ -34,25 +37,13 @@ type manifest struct {
 	garbage          garbage
 }
 
-// checkpoint names a stored ledger snapshot. ID 0 is the genesis state, which is not stored.
-type checkpoint struct {
-	id     uint64
-	header protocol.Header
-	bytes  uint64
-}
-
 // restartPoint is the state from which Open replays the block log.
 type restartPoint struct {
-	checkpoint
+	checkpoint.Checkpoint
 	certificate    *protocol.Certificate // Nil at height 0.
-	outboxes       []outbox
+	outboxes       []outbox.Outbox
 	replayPosition store.Position
 	outboxFloor    store.Position // The lowest position of the outbox log that a restart needs.
-}
-
-// logEnds are positions up to which the derived logs were durable when the manifest was saved.
-type logEnds struct {
-	backfill, epochs, outbox store.Position
 }
 
 // garbage describes the files that become unreachable once a manifest is saved.
@@ -61,12 +52,6 @@ type garbage struct {
 	liveCheckpointIDs          []uint64 // In use, or being written.
 	outboxFloor                store.Position
 	blocksFloor, backfillFloor store.Position
-}
-
-func (p *checkpoint) Code(c *codec.Codec) {
-	c.Varint(&p.id)
-	p.header.Code(c)
-	c.Varint(&p.bytes)
 }
 
 func (m *manifest) Code(c *codec.Codec) {
@@ -80,21 +65,21 @@ func (m *manifest) Code(c *codec.Codec) {
 	m.genesisHeader.Code(c)
 	m.restart.Code(c)
 	codec.Optional(c, &m.restart.certificate, (*protocol.Certificate).Code)
-	codec.List(c, &m.restart.outboxes, protocol.MaxShards, (*outbox).Code)
+	codec.List(c, &m.restart.outboxes, protocol.MaxShards, (*outbox.Outbox).Code)
 	first.base.Code(c)
 	for _, field := range [...]*uint64{
-		&m.restart.replayPosition, &m.restart.outboxFloor, &m.ends.backfill, &m.ends.epochs, &m.ends.outbox,
-		&m.firstHeight, &m.backfillEnd, &first.end,
+		&m.restart.replayPosition, &m.restart.outboxFloor, &m.ends.Backfill, &m.ends.Epochs, &m.ends.Outbox,
+		&m.FirstHeight, &m.backfillEnd, &first.end,
 	} {
 		c.Varint(field)
 	}
-	codec.List(c, &m.gaps, maxGaps, (*Gap).Code)
+	codec.List(c, &m.Gaps, blockstore.MaxGaps, (*blockstore.Gap).Code)
 	if isExtended {
-		codec.List(c, &others, maxGaps, func(owed *replay, c *codec.Codec) {
+		codec.List(c, &others, blockstore.MaxGaps, func(owed *replay, c *codec.Codec) {
 			owed.base.Code(c)
 			c.Varint(&owed.end)
 		})
-		if codec.List(c, &m.replayBases, maxGaps, (*checkpoint).Code); len(others)+len(m.replayBases) == 0 {
+		if codec.List(c, &m.replayBases, blockstore.MaxGaps, (*checkpoint.Checkpoint).Code); len(others)+len(m.replayBases) == 0 {
 			c.Failf("a manifest of version 2 uses none of its fields")
 		}
 	}
@@ -103,26 +88,14 @@ func (m *manifest) Code(c *codec.Codec) {
 	}
 }
 
-func (m *manifest) findStoredHeight(minHeight uint64) uint64 {
-	height := max(minHeight, m.firstHeight)
-	for _, gap := range m.gaps {
-		if gap.NextBlock <= height && height < gap.End {
-			height = gap.End
-		}
-	}
-	return height
-}
-
-func (m *manifest) hasBlock(height uint64) bool { return m.findStoredHeight(height) == height }
-
 // listCheckpointIDs returns the checkpoints that m refers to.
 func (m *manifest) listCheckpointIDs() []uint64 {
-	ids := []uint64{m.restart.id}
+	ids := []uint64{m.restart.ID}
 	for _, owed := range m.replays {
-		ids = append(ids, owed.base.id)
+		ids = append(ids, owed.base.ID)
 	}
 	for _, base := range m.replayBases {
-		ids = append(ids, base.id)
+		ids = append(ids, base.ID)
 	}
 	return ids
 }
@@ -132,10 +105,10 @@ func (m *manifest) listCheckpointIDs() []uint64 {
 func (c *Chain) updateManifest(shouldSave bool, modify func(*manifest)) {
 	next := *c.manifest.Load()
 	next.revision++
-	next.gaps, next.replays, next.replayBases = slices.Clone(next.gaps), slices.Clone(next.replays), slices.Clone(next.replayBases)
+	next.Gaps, next.replays, next.replayBases = slices.Clone(next.Gaps), slices.Clone(next.replays), slices.Clone(next.replayBases)
 	modify(&next)
-	next.gaps = slices.DeleteFunc(next.gaps, func(gap Gap) bool { return min(gap.NextHash, gap.NextBlock) >= gap.End })
-	next.ends = logEnds{backfill: c.files.backfill.GetEnd(), epochs: c.files.epochs.GetEnd(), outbox: c.files.outbox.GetEnd()}
+	next.Gaps = slices.DeleteFunc(next.Gaps, func(gap blockstore.Gap) bool { return min(gap.NextHash, gap.NextBlock) >= gap.End })
+	next.ends = c.store.GetLogEnds()
 
 	reservations := c.maintenance.reservations
 	next.garbage.nextCheckpointID = c.maintenance.nextID
@@ -147,7 +120,12 @@ func (c *Chain) updateManifest(shouldSave bool, modify func(*manifest)) {
 	if shouldSave {
 		c.maintenance.dueRevision = next.revision
 	}
-	c.manifest.Store(&next)
+	c.publishManifest(&next)
+}
+
+func (c *Chain) publishManifest(next *manifest) {
+	c.manifest.Store(next)
+	c.store.SetInventory(&next.Inventory)
 }
 
 // saveManifest makes the newest manifest and everything that it refers to durable, and then deletes
@@ -159,16 +137,16 @@ func (c *Chain) saveManifest() error {
 	if c.savedRevision.Load() >= newest.revision {
 		return nil
 	}
-	if err := c.files.syncAll(); err != nil {
+	if err := c.store.SyncAll(); err != nil {
 		return err
 	}
 	if c.config.BeforeCheckpoint != nil {
 		if err := c.config.BeforeCheckpoint(); err != nil {
-			return fmt.Errorf("prepare the checkpoint at height %d: %w", newest.restart.header.Height, err)
+			return fmt.Errorf("prepare the checkpoint at height %d: %w", newest.restart.Header.Height, err)
 		}
 	}
-	if saved := c.saved[currentManifest].Load(); saved.restart.id != newest.restart.id &&
-		!c.damage.isDamaged(kindCheckpoint+RecordID(saved.restart.id)) {
+	if saved := c.saved[currentManifest].Load(); saved.restart.ID != newest.restart.ID &&
+		!c.damage.IsDamaged(damage.KindCheckpoint+damage.RecordID(saved.restart.ID)) {
 		if err := c.writeManifest(fallbackManifest, saved); err != nil {
 			return err
 		}
@@ -176,7 +154,7 @@ func (c *Chain) saveManifest() error {
 	if err := c.writeManifest(currentManifest, newest.newSavedManifest()); err != nil {
 		return err
 	}
-	if id := newest.restart.id; newest.restart.bytes > c.config.Limits.MaxFallbackBytes || (id != 0 && id == newest.soleCheckpointID) {
+	if id := newest.restart.ID; newest.restart.Bytes > c.config.Limits.MaxFallbackBytes || (id != 0 && id == newest.soleCheckpointID) {
 		if err := c.writeManifest(fallbackManifest, c.saved[currentManifest].Load()); err != nil {
 			return err
 		}
@@ -184,11 +162,11 @@ func (c *Chain) saveManifest() error {
 	c.savedRevision.Store(newest.revision)
 	unreachable, fallback := newest.garbage, c.saved[fallbackManifest].Load()
 	unreachable.liveCheckpointIDs = append(fallback.listCheckpointIDs(), unreachable.liveCheckpointIDs...)
-	if fallback.restart.id != 0 {
+	if fallback.restart.ID != 0 {
 		unreachable.outboxFloor = min(unreachable.outboxFloor, fallback.restart.outboxFloor)
 		unreachable.blocksFloor = min(unreachable.blocksFloor, fallback.restart.replayPosition)
 	}
-	if err := c.files.removeGarbage(unreachable); err != nil {
+	if err := c.removeGarbage(unreachable); err != nil {
 		c.config.Logger.Warn("cannot delete obsolete chain files", "error", err)
 	}
 	return nil
@@ -203,30 +181,30 @@ func (m manifest) newSavedManifest() *manifest {
 
 // writeManifest requires saveMutex.
 func (c *Chain) writeManifest(index uint64, saved *manifest) error {
-	err := c.files.manifests[index].Rewrite([][]byte{saved.encoded})
+	err := c.manifestLogs[index].Rewrite([][]byte{saved.encoded})
 	if err == nil {
 		c.saved[index].Store(saved)
 	}
 	return err
 }
 
-func (f *files) removeGarbage(unreachable garbage) error {
-	ids, err := f.listCheckpoints()
+func (c *Chain) removeGarbage(unreachable garbage) error {
+	ids, err := c.checkpoints.ListIDs()
 	if err != nil {
 		return err
 	}
 	for _, id := range ids {
 		if id < unreachable.nextCheckpointID && !slices.Contains(unreachable.liveCheckpointIDs, id) {
-			if err := f.fileSystem.RemoveAll(f.getCheckpointPath(id)); err != nil {
+			if err := c.config.FS.RemoveAll(c.checkpoints.GetPath(id)); err != nil {
 				return err
 			}
 		}
 	}
-	if err := f.outbox.RemoveBefore(unreachable.outboxFloor); err != nil {
+	if err := c.store.OutboxLog.RemoveBefore(unreachable.outboxFloor); err != nil {
 		return err
 	}
-	if err := f.backfill.RemoveBefore(unreachable.backfillFloor); err != nil {
+	if err := c.store.BackfillLog.RemoveBefore(unreachable.backfillFloor); err != nil {
 		return err
 	}
-	return f.blocks.RemoveBefore(unreachable.blocksFloor)
+	return c.store.BlockLog.RemoveBefore(unreachable.blocksFloor)
 }

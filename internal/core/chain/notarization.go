@@ -1,32 +1,13 @@
 package chain
 
 import (
-	"bytes"
 	"fmt"
 
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
-
-var tagNotarizationRecord = codec.Tag{Domain: "FN", Version: 1}
-
-// notarizationRecord is an entry of a validator's block log. One precedes each finalize vote, so the block logs of a quorum
-// name every final block even if all vote logs are lost.
-type notarizationRecord struct {
-	// certificate is nil in the marker that precedes each block. The marker distinguishes a block that has no
-	// notarization from one of format version 2, which stored none.
-	certificate *protocol.Certificate
-}
-
-func (r *notarizationRecord) Code(c *codec.Codec) {
-	c.Tag(tagNotarizationRecord)
-	codec.Optional(c, &r.certificate, (*protocol.Certificate).Code)
-}
-
-func isNotarizationRecord(record []byte) bool {
-	return bytes.HasPrefix(record, []byte("N"+tagNotarizationRecord.Domain))
-}
 
 // notarizationState summarizes the notarization records of the block log.
 type notarizationState struct {
@@ -51,7 +32,7 @@ func (c *Chain) StoreNotarization(notarization *protocol.Certificate) error {
 	if !c.notarizations.isRaisedBy(notarization) {
 		return nil
 	}
-	position, err := c.files.blocks.Append(&notarizationRecord{notarization})
+	position, err := c.store.BlockLog.Append(&blockstore.NotarizationRecord{Certificate: notarization})
 	if err == nil {
 		c.notarizations.highest, c.notarizations.position = notarization, position
 	}
@@ -74,21 +55,21 @@ func (c *Chain) IsAboveTip(certificate *protocol.Certificate) bool {
 }
 
 func (c *Chain) recoverNotarization(position store.Position, encoded []byte) error {
-	var record notarizationRecord
+	var record blockstore.NotarizationRecord
 	if err := codec.Decode(encoded, &record); err != nil {
 		return fmt.Errorf("read the notarization record at position %d: %w", position, err)
 	}
 	state := &c.notarizations
-	if record.certificate == nil {
+	if record.Certificate == nil {
 		state.marker = &position
 		return nil
 	}
-	if !state.isRaisedBy(record.certificate) {
+	if !state.isRaisedBy(record.Certificate) {
 		return nil
 	}
 	// A scan that continues after damage can mistake the content of a block for records.
-	if !c.unlinked.isLogDamaged || record.certificate.Verify(c.network, &c.state.Committed().Committee.Document) == nil {
-		state.highest, state.position = record.certificate, position
+	if !c.unlinked.isLogDamaged || record.Certificate.Verify(c.store.Network, &c.state.Committed().Committee.Document) == nil {
+		state.highest, state.position = record.Certificate, position
 	}
 	return nil
 }

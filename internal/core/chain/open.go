@@ -6,11 +6,34 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
+	"github.com/nalora/nalora/internal/core/chain/checkpoint"
+	"github.com/nalora/nalora/internal/core/chain/damage"
+	"github.com/nalora/nalora/internal/core/chain/outbox"
+	"github.com/nalora/nalora/internal/core/chain/repair"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
+
+// setPagedCheckpoint records that the state reads from paged, which can be nil.
+func (c *Chain) setPagedCheckpoint(paged *checkpoint.Paged) {
+	if previous := c.accounts; previous != nil && previous != paged {
+		_ = previous.Close() // Nothing was written.
+	}
+	c.accounts = paged
+}
+
+// openState is LoadState, except that it leaves the accounts of an indexed checkpoint on disk.
+func (c *Chain) openState(stored checkpoint.Checkpoint) (state *ledger.State, snapshotBytes uint64, err error) {
+	state, paged, snapshotBytes, err := c.checkpoints.OpenIndexedState(stored)
+	if err == nil && paged == nil {
+		return c.checkpoints.LoadState(stored)
+	}
+	c.setPagedCheckpoint(paged)
+	return state, snapshotBytes, err
+}
 
 // Open loads the newest checkpoint and replays the stored blocks after it. If that checkpoint or its manifest is
 // damaged, it starts from the previous one, or else from the genesis. It discards nothing.
@@ -33,8 +56,8 @@ func Open(config Config) (*Chain, error) {
 	c.lock = lock
 	_ = config.FS.RemoveAll(c.config.ScratchDirectory) // If it stays, a second state that meets its files fails and starts again.
 	// While a manifest names a damaged checkpoint, the next start must verify it too.
-	if c.isVerificationRequested() && len(c.damage.state.Load().damaged) == 0 {
-		_ = config.FS.Remove(c.files.getPath(verificationRequestName)) // If it stays, the next start only takes longer.
+	if c.checkpoints.IsVerificationRequested() && len(c.damage.GetState().Damaged) == 0 {
+		c.checkpoints.ClearVerificationRequest()
 	}
 	c.state.PrepareMigration()
 	return c, nil
@@ -58,18 +81,34 @@ func (c *Chain) ReleaseState() { c.state, c.speculative = nil, nil }
 func load(config Config) (*Chain, error) {
 	config = config.applyDefaults()
 	c := &Chain{
-		config: config, network: config.Genesis.ComputeNetworkID(), files: newFiles(config.FS, config.Directory),
+		config: config, directory: config.FS.PathJoin(config.Directory, dataName), damage: damage.NewRegistry(config.Logger),
 		pending: map[protocol.Hash]*pendingBlock{}, replayer: replayer{nextHeights: map[uint64]uint64{}},
 		maintenance: maintenance{reservations: map[uint64]store.Position{}, reclaimedHeights: map[uint64]uint64{}},
 	}
 	if !config.isReadOnly {
-		c.config.ScratchDirectory = c.files.getPath(scratchName)
+		c.config.ScratchDirectory = config.FS.PathJoin(c.directory, scratchName)
 	}
-	c.damage.state.Store(new(damageState))
+	c.createStores()
 	if err := ledger.CatchUnreadableState(c.recoverChain); err != nil {
-		return nil, errors.Join(err, c.files.close())
+		return nil, errors.Join(err, c.closeFiles())
 	}
 	return c, nil
+}
+
+func (c *Chain) createStores() {
+	config := &c.config
+	c.store = blockstore.New(blockstore.Config{
+		FS: config.FS, Directory: c.directory, Genesis: config.Genesis, Shard: config.Shard, Budget: config.Budget,
+	}, c.damage)
+	c.Reader, c.repairer = c.store, repair.New(c.store)
+	c.checkpoints = checkpoint.NewStore(checkpoint.Config{
+		FS: config.FS, Directory: c.directory, Genesis: config.Genesis, Shard: config.Shard, Logger: config.Logger,
+		LoadAllocations: config.LoadAllocations, CountAllocations: config.countAllocations, CoreCount: config.CoreCount,
+		ScratchDirectory: config.ScratchDirectory, IsReadOnly: config.isReadOnly, IsClosed: c.isClosed.Load,
+		GetMemoryLimit: config.GetMemoryLimit, ReservedBytes: config.ReservedBytes,
+		ResidentAccounts: config.Limits.ResidentAccounts, PinnedRecords: config.Limits.PinnedRecords,
+		CountAccounts: func() uint64 { return c.GetCommitted().CountAccounts() },
+	})
 }
 
 func (c *Chain) recoverChain() error {
@@ -77,11 +116,11 @@ func (c *Chain) recoverChain() error {
 	if err != nil {
 		return err
 	}
-	c.manifest.Store(stored)
+	c.publishManifest(stored)
 	c.installState(state, &stored.restart)
 	c.resetCheckpoints(&stored.restart, snapshotBytes)
 
-	ids, err := c.files.listCheckpoints()
+	ids, err := c.checkpoints.ListIDs()
 	if err != nil {
 		return err
 	}
@@ -89,11 +128,7 @@ func (c *Chain) recoverChain() error {
 		ids = append(ids, c.saved[index].Load().listCheckpointIDs()...)
 	}
 	c.maintenance.nextID = slices.Max(ids) + 1
-	segmentBytes := c.config.Limits.SegmentBytes
-	if err := c.files.openDerivedLogs(segmentBytes, stored.ends); err != nil {
-		return err
-	}
-	if c.files.blocks, err = store.ListSegments(c.config.FS, c.files.getPath("blocks"), segmentBytes); err != nil {
+	if err := c.store.OpenLogs(c.config.Limits.SegmentBytes, stored.ends); err != nil {
 		return err
 	}
 	c.maintenance.evictedEnd = stored.restart.replayPosition
@@ -109,27 +144,27 @@ func (c *Chain) loadRestartPoint() (stored *manifest, state *ledger.State, snaps
 			return nil, nil, 0, err
 		}
 	}
-	if candidates[currentManifest] == nil && candidates[fallbackManifest] != nil && candidates[fallbackManifest].restart.id != 0 {
-		_ = c.checkRead(kindManifest+currentManifest, fmt.Errorf("%w: only the fallback manifest exists", store.ErrNotFound))
+	if candidates[currentManifest] == nil && candidates[fallbackManifest] != nil && candidates[fallbackManifest].restart.ID != 0 {
+		_ = c.damage.CheckRead(damage.KindManifest+currentManifest, fmt.Errorf("%w: only the fallback manifest exists", store.ErrNotFound))
 	}
-	empty := &manifest{firstHeight: 1}
+	empty := &manifest{Inventory: blockstore.Inventory{FirstHeight: 1}}
 	candidates[manifestCount] = empty
 	for index := 0; state == nil; index++ {
 		if stored = candidates[index]; stored == nil {
 			continue
 		}
-		if state, snapshotBytes, err = c.openState(stored.restart.checkpoint); errors.Is(err, store.ErrDamaged) {
-			_ = c.checkRead(kindCheckpoint+RecordID(stored.restart.id), err)
+		if state, snapshotBytes, err = c.openState(stored.restart.Checkpoint); errors.Is(err, store.ErrDamaged) {
+			_ = c.damage.CheckRead(damage.KindCheckpoint+damage.RecordID(stored.restart.ID), err)
 		} else if err != nil {
 			return nil, nil, 0, err
 		}
 	}
-	if version := state.Committed(); stored.restart.id == 0 {
-		stored.genesisHeader, stored.restart.header = version.Header, version.Header
-		stored.restart.outboxes = make([]outbox, len(version.Channels))
-		c.getAccumulator(kindDocumentNode).putFrontier(version.Documents)
+	if version := state.Committed(); stored.restart.ID == 0 {
+		stored.genesisHeader, stored.restart.Header = version.Header, version.Header
+		stored.restart.outboxes = make([]outbox.Outbox, len(version.Channels))
+		c.store.GetAccumulator(damage.KindDocumentNode).PutFrontier(version.Documents)
 	}
-	empty.genesisHeader = stored.genesisHeader
+	empty.genesisHeader, c.store.GenesisHeader = stored.genesisHeader, stored.genesisHeader
 	c.saved[currentManifest].Store(cmp.Or(candidates[currentManifest], stored).newSavedManifest())
 	c.saved[fallbackManifest].Store(cmp.Or(candidates[fallbackManifest], empty).newSavedManifest())
 	return stored, state, snapshotBytes, nil
@@ -137,9 +172,9 @@ func (c *Chain) loadRestartPoint() (stored *manifest, state *ledger.State, snaps
 
 // readManifest returns nil if the manifest does not exist or is damaged.
 func (c *Chain) readManifest(index uint64) (*manifest, error) {
-	log, records, err := store.OpenLog(c.config.FS, c.files.getPath(manifestNames[index]))
-	c.files.manifests[index] = log
-	if errors.Is(c.checkRead(kindManifest+RecordID(index), err), store.ErrDamaged) {
+	log, records, err := store.OpenLog(c.config.FS, c.store.GetPath(manifestNames[index]))
+	c.manifestLogs[index] = log
+	if errors.Is(c.damage.CheckRead(damage.KindManifest+damage.RecordID(index), err), store.ErrDamaged) {
 		return nil, nil
 	} else if len(records) == 0 {
 		return nil, err
@@ -152,20 +187,18 @@ func (c *Chain) readManifest(index uint64) (*manifest, error) {
 }
 
 func (c *Chain) checkOrigin(header *protocol.Header) error {
-	if header.Network != c.network || header.Shard != c.config.Shard {
+	if header.Network != c.store.Network || header.Shard != c.config.Shard {
 		return fmt.Errorf("%w: the data is for shard %d of network %s, expected shard %d of network %s",
-			protocol.ErrWrongNetwork, header.Shard, header.Network, c.config.Shard, c.network)
+			protocol.ErrWrongNetwork, header.Shard, header.Network, c.config.Shard, c.store.Network)
 	}
 	return nil
 }
-
-func (c *Chain) getReaderCount() int { return min(maxReaderCount, readersPerCore*c.config.CoreCount) }
 
 // installState makes state, which is at point, the committed state.
 func (c *Chain) installState(state *ledger.State, point *restartPoint) {
 	version := state.Committed()
 	state.SetCoreCount(c.config.CoreCount)
-	state.SetReaderCount(c.getReaderCount())
+	state.SetReaderCount(c.checkpoints.GetReaderCount())
 	if c.config.ShouldOmitReceipts {
 		state.OmitReceipts()
 	}
@@ -173,13 +206,16 @@ func (c *Chain) installState(state *ledger.State, point *restartPoint) {
 	c.speculative = nil
 	c.history = version.History.Clone()
 	c.documents = version.Documents.Clone()
-	c.getAccumulator(kindHistoryNode).putFrontier(c.history)
-	c.getAccumulator(kindHistoryNode).appendLeaf(&c.history, version.Hash)
+	c.store.GetAccumulator(damage.KindHistoryNode).PutFrontier(c.history)
+	c.store.GetAccumulator(damage.KindHistoryNode).AppendLeaf(&c.history, version.Hash)
 	c.prunePending()
-	next := &publishedState{version: version, outboxes: point.outboxes}
+	next := &blockstore.View{Version: version, Outboxes: point.outboxes}
 	if point.certificate != nil {
-		next.tip = &protocol.CertifiedHeader{Header: version.Header, Certificate: *point.certificate}
+		next.Tip = &protocol.CertifiedHeader{Header: version.Header, Certificate: *point.certificate}
 	}
-	c.published.Store(next)
+	c.store.Publish(next)
 	c.limitResidents()
 }
+
+// scratchName is the Config.ScratchDirectory of a chain that is not read-only.
+const scratchName = "scratch"

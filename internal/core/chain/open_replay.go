@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -20,7 +21,7 @@ const backfilledPosition store.Position = math.MaxUint64
 // replayLogs repeats the finalizations of the block log from position on. It takes the blocks that a snapshot skipped,
 // and repaired ones, from the backfill log.
 func (c *Chain) replayLogs(position store.Position) error {
-	err := c.files.blocks.Recover(position, store.Visitor{
+	err := c.store.BlockLog.Recover(position, store.Visitor{
 		VisitRecord: c.recoverRecord,
 		VisitDamage: func(store.Range) error {
 			c.unlinked.isLogDamaged = true
@@ -32,7 +33,7 @@ func (c *Chain) replayLogs(position store.Position) error {
 	}
 	// A backfilled run that continued past its snapshot has no certificate, but the manifest of that snapshot has.
 	if point := &c.saved[currentManifest].Load().restart; err == nil && point.certificate != nil {
-		_, err = c.replayFinalization(&protocol.CertifiedHeader{Header: point.header, Certificate: *point.certificate})
+		_, err = c.replayFinalization(&protocol.CertifiedHeader{Header: point.Header, Certificate: *point.certificate})
 	}
 	if err == nil {
 		err = c.moveBackfilledBlocks()
@@ -40,15 +41,15 @@ func (c *Chain) replayLogs(position store.Position) error {
 	if c.findUnlinkedCommit(time.Time{}); c.unlinked.lostHeight.Load() != 0 {
 		c.config.Logger.Error("stored data is damaged; fetching the block from peers", "height", c.unlinked.lostHeight.Load())
 	}
-	return errors.Join(err, c.files.heightIndex.Close()) // The next read follows the path again.
+	return errors.Join(err, c.store.HeightIndex.Close()) // The next read follows the path again.
 }
 
 // recoverRecord repeats the effect of one record of the block log.
 func (c *Chain) recoverRecord(position store.Position, record []byte) error {
-	if isCommitRecord(record) {
+	if blockstore.IsCommitRecord(record) {
 		return c.recoverCommit(position, record)
 	}
-	if isNotarizationRecord(record) {
+	if blockstore.IsNotarizationRecord(record) {
 		return c.recoverNotarization(position, record)
 	}
 	block := new(protocol.Block)
@@ -62,26 +63,26 @@ func (c *Chain) recoverRecord(position store.Position, record []byte) error {
 }
 
 func (c *Chain) recoverCommit(position store.Position, encoded []byte) error {
-	var record commitRecord
+	var record blockstore.CommitRecord
 	if err := codec.Decode(encoded, &record); err != nil {
 		return fmt.Errorf("read the commit record at position %d: %w", position, err)
 	}
-	hash := protocol.HashValue(&record.header)
+	hash := protocol.HashValue(&record.Header)
 	pending := c.pending[hash]
 	if pending == nil && !c.unlinked.isLogDamaged {
 		return nil // The checkpoint covers the block.
 	}
 	if pending != nil {
 		pending.commitPosition = position
-		c.files.heightIndex.Put(record.header.Height, location{position: position}.encodeRow())
+		c.store.HeightIndex.Put(record.Header.Height, blockstore.Location{Position: position}.EncodeRow())
 	}
-	if record.certificate == nil {
+	if record.Certificate == nil {
 		return nil
 	}
-	certified := &protocol.CertifiedHeader{Header: record.header, Certificate: *record.certificate}
+	certified := &protocol.CertifiedHeader{Header: record.Header, Certificate: *record.Certificate}
 	isFinal, err := c.replayFinalization(certified)
 	if err == nil && !isFinal && len(c.unlinked.commits) == 0 {
-		if err = c.replayBackfill(record.header.Height); err == nil {
+		if err = c.replayBackfill(record.Header.Height); err == nil {
 			isFinal, err = c.replayFinalization(certified)
 		}
 	}
@@ -106,8 +107,8 @@ func (c *Chain) replayFinalization(certified *protocol.CertifiedHeader) (isFinal
 		return false, err
 	}
 	results, err := c.commitPath(path, &certified.Certificate)
-	if err == nil && c.files.accounts == nil { // No checkpoint is written before Open returns.
-		err = c.checkResidentState(c.GetCommitted().CountAccounts())
+	if err == nil && c.accounts == nil { // No checkpoint is written before Open returns.
+		err = c.checkpoints.CheckResidentState(c.GetCommitted().CountAccounts())
 	}
 	if c.config.OnReplay != nil {
 		for _, result := range results {
@@ -121,18 +122,19 @@ func (c *Chain) replayFinalization(certified *protocol.CertifiedHeader) (isFinal
 // first height that it cannot read. Blocks after the last certificate stay pending, with backfilledPosition.
 func (c *Chain) replayBackfill(lastHeight uint64) error {
 	for height := c.state.Committed().Header.Height + 1; height <= lastHeight; height++ {
-		row, err := c.files.heightIndex.Get(height)
-		found, record, block := decodeLocation(row), new(commitRecord), new(protocol.Block)
-		if err == nil && !found.isBackfilled {
+		row, err := c.store.HeightIndex.Get(height)
+		found, record, block := blockstore.DecodeLocation(row), new(blockstore.CommitRecord), new(protocol.Block)
+		if err == nil && !found.IsBackfilled {
 			continue
 		}
 		if err == nil {
-			err = decodeRecord(c.files.backfill, found.position, record, func() bool { return record.header.Height == height })
+			isExpected := func() bool { return record.Header.Height == height }
+			err = blockstore.DecodeRecord(c.store.BackfillLog, found.Position, record, isExpected)
 		}
-		hash := protocol.HashValue(&record.header)
+		hash := protocol.HashValue(&record.Header)
 		if err == nil {
 			isExpected := func() bool { return protocol.HashValue(&block.Header) == hash }
-			err = decodeRecord(c.files.backfill, record.blockPosition, block, isExpected)
+			err = blockstore.DecodeRecord(c.store.BackfillLog, record.BlockPosition, block, isExpected)
 		}
 		if errors.Is(err, store.ErrDamaged) || errors.Is(err, store.ErrNotFound) {
 			return nil
@@ -142,10 +144,10 @@ func (c *Chain) replayBackfill(lastHeight uint64) error {
 		if c.pending[hash] == nil {
 			c.pending[hash] = &pendingBlock{hash: hash, header: block.Header, position: backfilledPosition, block: block}
 		}
-		c.pending[hash].commitPosition = found.position
+		c.pending[hash].commitPosition = found.Position
 		c.extendBackfill(height+1, false)
-		if record.certificate != nil {
-			isFinal, err := c.replayFinalization(&protocol.CertifiedHeader{Header: record.header, Certificate: *record.certificate})
+		if record.Certificate != nil {
+			isFinal, err := c.replayFinalization(&protocol.CertifiedHeader{Header: record.Header, Certificate: *record.Certificate})
 			if !isFinal {
 				return err
 			}
@@ -161,7 +163,7 @@ func (c *Chain) moveBackfilledBlocks() (err error) {
 	})
 	slices.SortFunc(blocks, func(first, second *pendingBlock) int { return cmp.Compare(first.header.Height, second.header.Height) })
 	for _, pending := range blocks {
-		if pending.position, err = c.files.blocks.Append(pending.block); err != nil {
+		if pending.position, err = c.store.BlockLog.Append(pending.block); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/core/chain/chaintest"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/storage/store"
@@ -86,9 +87,9 @@ func TestBackfilledBlocksWithoutCertificateSurviveTheLossOfTheCheckpoint(t *test
 			require.NoError(t, restoreFrom(t, node, source))
 			source.AdvanceToTip()
 			require.NoError(t, backfillOnce(t, node, source), "header hashes")
-			run, err := source.ReadRun(1, chain.MaxRunBytes)
+			run, err := source.ReadRun(1, blockstore.MaxRunBytes)
 			require.NoError(t, err)
-			node.BackfillBlocks(node.ListGaps()[0], []chain.Run{*run}, func(_ time.Time, err error) { require.NoError(t, err) })
+			node.BackfillBlocks(node.ListGaps()[0], []blockstore.Run{*run}, func(_ time.Time, err error) { require.NoError(t, err) })
 			node.RunJobs()
 			if node = restartWithFault(t, node, injectFault); name == "damaged manifest" { // It held the only certificate.
 				require.NoError(t, node.Finalize(node.Now, &reference.CertifyHeight(3).Certificate))

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/nalora/nalora/internal/core/chain/damage"
+	"github.com/nalora/nalora/internal/core/chain/outbox"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -15,7 +17,7 @@ func (c *Chain) ApplyOwnerDeletions() error {
 	if !c.config.isReadOnly {
 		return nil
 	}
-	log, records, err := store.OpenLog(c.config.FS, c.files.getPath(manifestNames[currentManifest]))
+	log, records, err := store.OpenLog(c.config.FS, c.store.GetPath(manifestNames[currentManifest]))
 	if errors.Is(err, store.ErrDamaged) || (err == nil && len(records) == 0) {
 		return nil // Opening has reported a damaged manifest.
 	}
@@ -27,13 +29,14 @@ func (c *Chain) ApplyOwnerDeletions() error {
 		return fmt.Errorf("read the manifest again: %w", err)
 	}
 	next := *c.manifest.Load()
-	next.firstHeight = max(next.firstHeight, newest.firstHeight)
-	c.manifest.Store(&next)
-	deleted := store.RangeSet{}.AddRange(uint64(kindBlock), uint64(kindBlock)+next.firstHeight)
+	next.FirstHeight = max(next.FirstHeight, newest.FirstHeight)
+	c.publishManifest(&next)
+	deleted := store.RangeSet{}.AddRange(uint64(damage.KindBlock), uint64(damage.KindBlock)+next.FirstHeight)
 	for index, box := range newest.restart.outboxes {
 		destination := protocol.ShardID(index)
-		deleted = deleted.AddRange(uint64(newPageID(destination, 0)), uint64(newPageID(destination, box.base.Size>>outboxPageLevel)))
+		firstID := uint64(damage.NewPageID(destination, 0))
+		deleted = deleted.AddRange(firstID, firstID+box.Base.Size>>outbox.PageLevel)
 	}
-	c.damage.markRepaired(deleted)
+	c.damage.MarkRepaired(deleted)
 	return nil
 }

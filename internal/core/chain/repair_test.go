@@ -10,6 +10,7 @@ import (
 
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/chain/chaintest"
+	"github.com/nalora/nalora/internal/core/chain/damage"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/internal/storage/store/storetest"
@@ -35,13 +36,13 @@ func repairFrom(t *testing.T, node, source *chaintest.Node, alterCopies func(cha
 		for repair := node.BeginRepair(); repair != nil; repair = node.BeginRepair() {
 			repair.MarkMissing()
 		}
-		var minID chain.RecordID
+		var minID damage.RecordID
 		for repair := node.RetryRepair(0); repair != nil && repair.Request.First >= minID; repair = node.RetryRepair(minID) {
 			copies := source.ReadCopies(repair.Request)
 			alterCopies(*copies)
 			repair.AddCopies(codec.Encode(copies), func(time.Time, bool, error) {})
 			node.RunJobs()
-			minID = repair.Request.First + chain.RecordID(repair.Request.Count)
+			minID = repair.Request.First + damage.RecordID(repair.Request.Count)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/chain/checkpoint"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 )
@@ -52,21 +53,21 @@ func (c *Chain) findRetentionBoundary(newest *protocol.Header) (boundary retenti
 	if c.config.Retention == 0 {
 		return boundary, nil
 	}
-	sort.Search(int(newest.Height-min(stored.firstHeight, newest.Height)), func(offset int) bool {
-		height := stored.findStoredHeight(stored.firstHeight + uint64(offset))
+	sort.Search(int(newest.Height-min(stored.FirstHeight, newest.Height)), func(offset int) bool {
+		height := stored.FindStoredHeight(stored.FirstHeight + uint64(offset))
 		if err != nil || height >= newest.Height {
 			return true
 		}
-		record, log, readErr := c.readCommitRecord(height)
+		record, log, readErr := c.store.ReadCommitRecord(height)
 		if !errors.Is(readErr, ErrUnavailable) { // A damaged block only moves the boundary down.
 			err = readErr
 		}
-		if readErr != nil || !c.isExpired(&record.header, newest) {
+		if readErr != nil || !c.isExpired(&record.Header, newest) {
 			return true
 		}
 		boundary = retentionBoundary{height: height}
-		if log == c.files.blocks {
-			boundary.position = record.blockPosition
+		if log == c.store.BlockLog {
+			boundary.position = record.BlockPosition
 		}
 		return false
 	})
@@ -75,8 +76,8 @@ func (c *Chain) findRetentionBoundary(newest *protocol.Header) (boundary retenti
 
 func (c *Chain) canApplyRetention(stored *manifest, boundary retentionBoundary) bool {
 	// Blocks that are owed to Config.OnBackfill stay until all of them have expired, unless an archive has them.
-	return boundary.height > stored.firstHeight && (c.config.Archive != nil || !slices.ContainsFunc(stored.replays, func(owed replay) bool {
-		return owed.base.header.Height < boundary.height && boundary.height < owed.end
+	return boundary.height > stored.FirstHeight && (c.config.Archive != nil || !slices.ContainsFunc(stored.replays, func(owed replay) bool {
+		return owed.base.Header.Height < boundary.height && boundary.height < owed.end
 	}))
 }
 
@@ -85,15 +86,17 @@ func (c *Chain) applyRetention(next *manifest, boundary retentionBoundary) {
 	if !c.canApplyRetention(next, boundary) {
 		return
 	}
-	next.firstHeight = boundary.height
+	next.FirstHeight = boundary.height
 	next.replays = slices.DeleteFunc(next.replays, func(owed replay) bool { return owed.end <= boundary.height })
-	next.replayBases = slices.DeleteFunc(next.replayBases, func(base checkpoint) bool { return base.header.Height+1 < boundary.height })
-	for index := range next.gaps {
-		next.gaps[index].NextBlock = max(next.gaps[index].NextBlock, boundary.height)
+	next.replayBases = slices.DeleteFunc(next.replayBases, func(base checkpoint.Checkpoint) bool {
+		return base.Header.Height+1 < boundary.height
+	})
+	for index := range next.Gaps {
+		next.Gaps[index].NextBlock = max(next.Gaps[index].NextBlock, boundary.height)
 	}
 	next.garbage.blocksFloor = min(boundary.position, next.restart.replayPosition)
 	if boundary.height >= next.backfillEnd {
-		next.garbage.backfillFloor = c.files.backfill.GetEnd()
+		next.garbage.backfillFloor = c.store.BackfillLog.GetEnd()
 	}
 }
 
@@ -113,12 +116,12 @@ func (c *Chain) ExpireBlocks(now time.Time, shardTime protocol.Timestamp) {
 	}, func(err error) {
 		switch stored := c.manifest.Load(); {
 		case err != nil || !c.canApplyRetention(stored, boundary):
-		case boundary.height > stored.restart.header.Height:
+		case boundary.height > stored.restart.Header.Height:
 			m.dueHeight = boundary.height
 		default:
 			c.updateManifest(true, func(next *manifest) {
 				c.applyRetention(next, boundary)
-				next.soleCheckpointID = next.restart.id
+				next.soleCheckpointID = next.restart.ID
 			})
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/core/chain/chaintest"
 	"github.com/nalora/nalora/protocol/codec/codectest"
 )
@@ -31,7 +32,7 @@ func TestRunIsTamperEvident(t *testing.T) {
 	node.FinalizeThrough(2)
 	run, err := node.ReadRun(1, 1)
 	require.NoError(t, err)
-	codectest.RequireTamperEvident(t, run, func(run *chain.Run) error {
+	codectest.RequireTamperEvident(t, run, func(run *blockstore.Run) error {
 		_, err := run.Verify(node.Reference.Network.ID, &node.GetCommitted().Committee.Document)
 		return err
 	})

@@ -1,13 +1,14 @@
 package chain
 
 import (
+	"github.com/nalora/nalora/internal/core/chain/outbox"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
 const (
-	outboxEntriesPerPart = 32 * outboxPageEntries
+	outboxEntriesPerPart = 32 * outbox.PageEntries
 	// maxSnapshotResponseBytes is the largest PartRequest.MinBytes. The last part of a response can exceed it.
 	maxSnapshotResponseBytes = 1 << 20
 	// maxResponseParts exceeds the number of epoch records that fit maxSnapshotResponseBytes, plus one outbox per shard.
@@ -103,7 +104,7 @@ func (l *snapshotLayout) findNextPart(id PartID) (next PartID, isFound bool) {
 func (l *snapshotLayout) findOutbox(destination protocol.ShardID) (id PartID, isFound bool) {
 	for ; int(destination) < len(l.channels); destination++ {
 		if channel := &l.channels[destination]; channel.Outbox.Size > 0 {
-			firstIndex := channel.Acknowledged &^ (outboxPageEntries - 1)
+			firstIndex := channel.Acknowledged &^ (outbox.PageEntries - 1)
 			return PartID{Kind: PartOutbox, Height: l.height, Destination: destination, Index: firstIndex}, true
 		}
 	}

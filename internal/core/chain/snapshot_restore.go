@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
+	"github.com/nalora/nalora/internal/core/chain/checkpoint"
+	"github.com/nalora/nalora/internal/core/chain/outbox"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -23,11 +26,11 @@ type Restore struct {
 	committee     *protocol.Committee // The newest verified one.
 	documents     protocol.Frontier
 	sink          snapshotSink
-	writer        checkpointWriter
-	outboxes      []outbox
+	writer        checkpoint.Writer
+	outboxes      []outbox.Outbox
 	verified      protocol.Frontier // Of the entries of the outbox that is being received.
 	state         *ledger.State     // Set after the last part.
-	paged         *pagedCheckpoint  // From which state reads, or nil.
+	paged         *checkpoint.Paged // From which state reads, or nil.
 
 	hasDroppedFallback bool
 }
@@ -38,7 +41,7 @@ func (c *Chain) BeginRestore() *Restore {
 	return &Restore{
 		chain: c, id: c.reserveID(),
 		next:      PartID{Kind: PartHeader, Height: committed.Header.Height + 1, Index: committed.Committee.Document.Epoch},
-		committee: committed.Committee, documents: c.documents.Clone(), outboxes: make([]outbox, len(committed.Channels)),
+		committee: committed.Committee, documents: c.documents.Clone(), outboxes: make([]outbox.Outbox, len(committed.Channels)),
 	}
 }
 
@@ -67,8 +70,8 @@ func (r *Restore) AddParts(response []byte, done func(now time.Time, isFinished 
 		if wasInterchangeable && r.next.IsInterchangeable() && errors.Is(err, ledger.ErrInvalidSnapshot) {
 			responseErr, err = err, nil
 		}
-		if r.writer.segments != nil {
-			err = errors.Join(err, r.writer.segments.Close()) // The next write reopens it.
+		if r.writer.Segments != nil {
+			err = errors.Join(err, r.writer.Segments.Close()) // The next write reopens it.
 		}
 		return err
 	}, func(now time.Time, err error) {
@@ -117,7 +120,7 @@ func (r *Restore) Abort() {
 	if r.paged != nil {
 		_ = r.paged.Close() // Nothing was written.
 	}
-	if r.writer.segments != nil {
+	if r.writer.Segments != nil {
 		r.chain.updateManifest(true, func(*manifest) {})
 	}
 }
@@ -141,7 +144,7 @@ func (r *Restore) addResponse(response []byte) error {
 		r.next, hasNextPart = r.layout.findNextPart(r.next)
 	}
 	if request.Kind <= PartEpoch {
-		if err := r.chain.files.epochs.Sync(); err != nil {
+		if err := r.chain.store.EpochLog.Sync(); err != nil {
 			return err
 		}
 	}
@@ -190,42 +193,27 @@ func (r *Restore) verifyTip() error {
 	if document.Epoch != r.tip.Header.Epoch {
 		return nil
 	}
-	err := r.tip.Verify(r.chain.network, document)
+	err := r.tip.Verify(r.chain.store.Network, document)
 	r.isTipVerified = err == nil
 	return err
 }
 
 func (r *Restore) addEpoch(part []byte) error {
-	record := new(epochRecord)
+	record := new(blockstore.EpochRecord)
 	if err := codec.Decode(part, record); err != nil {
 		return err
 	}
-	if err := record.verifyRecord(r.chain, &r.committee.Document); err != nil {
+	if err := record.VerifyRecord(r.chain.store, &r.committee.Document); err != nil {
 		return fmt.Errorf("epoch %d: %w", r.committee.Document.Epoch, err)
 	}
-	r.committee = new(record.change.Next)
+	r.committee = new(record.Change.Next)
 	if r.committee.Document.Epoch <= r.chain.GetCommitted().Committee.Document.Epoch {
 		// The chain has advanced meanwhile and stores this epoch itself.
 		r.documents.AppendLeaf(protocol.HashValue(&r.committee.Document))
-	} else if err := r.chain.storeEpoch(record, &r.documents); err != nil {
+	} else if err := r.chain.store.StoreEpoch(record, &r.documents); err != nil {
 		return err
 	}
 	return r.verifyTip()
-}
-
-func (r *epochRecord) verifyRecord(c *Chain, document *protocol.StakeDocument) error {
-	if err := r.change.Verify(c.network, document); err != nil {
-		return err
-	}
-	return r.verifyChannels(len(c.config.Genesis.Shards))
-}
-
-// verifyChannels checks shardCount too, because a channel's hash among the extra leaves gives the same root.
-func (r *epochRecord) verifyChannels(shardCount int) error {
-	if len(r.channels.Channels) != shardCount || r.channels.ComputeTree() != r.change.Closing.Header.Channels {
-		return fmt.Errorf("%w: the channel table does not match the closing header", protocol.ErrInvalidProof)
-	}
-	return nil
 }
 
 func (r *Restore) addManifest(part []byte) (err error) {
@@ -238,11 +226,11 @@ func (r *Restore) addManifest(part []byte) (err error) {
 	if r.sink, err = r.newSink(part); err != nil {
 		return err
 	}
-	if r.writer, err = r.chain.openCheckpointWriter(r.id, 0); err != nil {
+	if r.writer, err = r.chain.checkpoints.OpenWriter(r.id, 0); err != nil {
 		return err
 	}
 	r.layout.chunkCount, r.layout.channels = uint64(r.sink.CountChunks()), r.sink.Version().Channels
-	return r.writer.writeRecord(part)
+	return r.writer.WriteRecord(part)
 }
 
 func (r *Restore) addOutboxEntries(encoded []byte) error {
@@ -252,7 +240,7 @@ func (r *Restore) addOutboxEntries(encoded []byte) error {
 	}
 	box := &r.outboxes[r.next.Destination]
 	tree := r.layout.channels[r.next.Destination].Outbox
-	isFirstPart, verified := box.getSize() == 0, r.verified.Clone()
+	isFirstPart, verified := box.GetSize() == 0, r.verified.Clone()
 	if isFirstPart {
 		verified = part.base.Clone()
 	}
@@ -267,15 +255,15 @@ func (r *Restore) addOutboxEntries(encoded []byte) error {
 		return fmt.Errorf("%w: outbox for shard %d: %w", ledger.ErrInvalidSnapshot, r.next.Destination, err)
 	}
 	if r.verified = verified; isFirstPart {
-		box.base = part.base
+		box.Base = part.base
 	}
-	box.appendEntries(part.entries, leaves)
-	box.spillPages(r.chain.files.outbox, r.chain.config.Limits.ResidentOutboxPages)
-	return r.chain.files.outbox.Sync()
+	box.AppendEntries(part.entries, leaves)
+	box.SpillPages(r.chain.store.OutboxLog, r.chain.config.Limits.ResidentOutboxPages)
+	return r.chain.store.OutboxLog.Sync()
 }
 
-func (r *Restore) getCheckpoint() checkpoint {
-	return checkpoint{id: r.id, header: r.tip.Header, bytes: r.writer.segments.GetEnd()}
+func (r *Restore) getCheckpoint() checkpoint.Checkpoint {
+	return checkpoint.Checkpoint{ID: r.id, Header: r.tip.Header, Bytes: r.writer.Segments.GetEnd()}
 }
 
 // installSnapshot replaces the chain's state, unless the chain has reached the snapshot by itself.
@@ -287,21 +275,21 @@ func (r *Restore) installSnapshot(now time.Time) {
 		return
 	}
 	point := restartPoint{
-		checkpoint: r.getCheckpoint(), certificate: &r.tip.Certificate,
-		outboxes: r.outboxes, replayPosition: c.findReplayPosition(), outboxFloor: findOutboxFloor(r.outboxes, c.files.outbox.GetEnd()),
+		Checkpoint: r.getCheckpoint(), certificate: &r.tip.Certificate,
+		outboxes: r.outboxes, replayPosition: c.findReplayPosition(), outboxFloor: outbox.FindFloor(r.outboxes, c.store.OutboxLog.GetEnd()),
 	}
 	c.releaseID(r.id)
 	c.endServedSnapshots(now)
 	c.updateManifest(true, func(next *manifest) {
 		if c.config.OnBackfill != nil {
-			next.setReplay(replay{base: next.restart.checkpoint, end: header.Height + 1})
+			next.setReplay(replay{base: next.restart.Checkpoint, end: header.Height + 1})
 		}
 		next.restart, next.requiredRevision, next.backfillEnd = point, next.revision, header.Height+1
-		next.gaps = append(next.gaps, Gap{NextHash: firstSkipped, NextBlock: firstSkipped, End: header.Height + 1})
+		next.Gaps = append(next.Gaps, blockstore.Gap{NextHash: firstSkipped, NextBlock: firstSkipped, End: header.Height + 1})
 	})
 	c.setPagedCheckpoint(r.paged)
 	c.installState(r.state, &point)
-	c.resetCheckpoints(&point, point.bytes)
+	c.resetCheckpoints(&point, point.Bytes)
 	c.config.Logger.Info("installed a snapshot", "height", header.Height, "epoch", header.Epoch, "first_skipped_height", firstSkipped)
 	c.announceCommit(now, nil)
 }

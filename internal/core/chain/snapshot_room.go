@@ -17,7 +17,7 @@ func (r *Restore) RequestRoom() bool {
 	}
 	if !r.hasDroppedFallback {
 		r.hasDroppedFallback = true
-		c.updateManifest(true, func(next *manifest) { next.soleCheckpointID = next.restart.id })
+		c.updateManifest(true, func(next *manifest) { next.soleCheckpointID = next.restart.ID })
 	}
 	isDeletionBlocked := c.config.Retention > 0 || (c.config.Archive != nil && c.config.Archive.IsDrained())
 	return !c.config.CanSnapshotWait || (isDeletionBlocked && c.savedRevision.Load() >= c.maintenance.dueRevision)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
+	"github.com/nalora/nalora/internal/core/chain/outbox"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol/codec"
@@ -18,14 +20,13 @@ const (
 	// maxSnapshotAge bounds the time for which a download keeps acknowledged outbox pages on disk.
 	maxSnapshotAge = time.Hour
 
-	// Typical sizes in a snapshot.
-	accountBytes     = 112
-	outboxEntryBytes = 96
+	// accountBytes is the typical size of an account in a snapshot.
+	accountBytes = 112
 )
 
 // servedSnapshot is a copy of the committed state that other nodes are downloading.
 type servedSnapshot struct {
-	*publishedState
+	*blockstore.View
 	id                uint64
 	state             *ledger.Snapshot
 	createdAt, usedAt time.Time
@@ -51,7 +52,7 @@ func getFirstChunk(request PartRequest) uint64 {
 }
 
 func (s *servedSnapshot) canServe(request PartRequest) bool {
-	return !s.isEnded && (request.Kind == PartHeader || request.Height == s.tip.Header.Height) && getFirstChunk(request) >= s.firstChunk
+	return !s.isEnded && (request.Kind == PartHeader || request.Height == s.Tip.Header.Height) && getFirstChunk(request) >= s.firstChunk
 }
 
 // releaseServedChunks frees the records that all requesters have received, or that are spilled. No job may be running.
@@ -78,7 +79,7 @@ func (c *Chain) EstimateSnapshotBytes() uint64 {
 	committed := c.GetCommitted()
 	byteCount := committed.CountAccounts() * accountBytes
 	for index := range committed.Channels {
-		byteCount += committed.Channels[index].CountBacklog() * outboxEntryBytes
+		byteCount += committed.Channels[index].CountBacklog() * outbox.EntryBytes
 	}
 	return byteCount
 }
@@ -110,7 +111,7 @@ func (c *Chain) ServeParts(now time.Time, requester peer.ID, request PartRequest
 		return
 	}
 	snapshot.requests[requester], snapshot.usedAt = request, now
-	request.Height = snapshot.tip.Header.Height
+	request.Height = snapshot.Tip.Header.Height
 	snapshot.jobCount++
 	c.expireSnapshots(now)
 	var parts PartList
@@ -140,19 +141,19 @@ func (c *Chain) findSnapshot(request PartRequest) *servedSnapshot {
 
 // selectSnapshot returns a recent snapshot at or above minHeight, or nil.
 func (c *Chain) selectSnapshot(now time.Time, minHeight uint64) *servedSnapshot {
-	current := c.published.Load()
-	if current.tip == nil || current.tip.Header.Height < minHeight {
+	current := c.store.GetView()
+	if current.Tip == nil || current.Tip.Header.Height < minHeight {
 		return nil
 	}
 	if count := len(c.served); count > 0 {
 		newest := c.served[count-1]
-		isRecent := newest.tip == current.tip || now.Sub(newest.createdAt) < snapshotReuseAge
-		if isRecent && !newest.isEnded && newest.tip.Header.Height >= minHeight && newest.firstChunk == 0 {
+		isRecent := newest.Tip == current.Tip || now.Sub(newest.createdAt) < snapshotReuseAge
+		if isRecent && !newest.isEnded && newest.Tip.Header.Height >= minHeight && newest.firstChunk == 0 {
 			return newest
 		}
 	}
 	taken := &servedSnapshot{
-		publishedState: current, id: c.reserveID(), state: c.state.Snapshot(), createdAt: now, requests: map[peer.ID]PartRequest{},
+		View: current, id: c.reserveID(), state: c.state.Snapshot(), createdAt: now, requests: map[peer.ID]PartRequest{},
 	}
 	c.served = append(c.served, taken)
 	return taken
@@ -163,8 +164,8 @@ func (c *Chain) endServedSnapshots(now time.Time) {
 	for _, snapshot := range c.served {
 		snapshot.isEnded = true
 		clear(snapshot.requests)
-		if paged := c.files.accounts; paged != nil {
-			snapshot.checkpointIDs = append(snapshot.checkpointIDs, paged.id)
+		if paged := c.accounts; paged != nil {
+			snapshot.checkpointIDs = append(snapshot.checkpointIDs, paged.ID)
 		}
 	}
 	c.expireSnapshots(now)
@@ -198,8 +199,8 @@ func (c *Chain) expireSnapshots(now time.Time) {
 
 func (c *Chain) encodeParts(snapshot *servedSnapshot, spilled *spill, request PartRequest) (parts PartList, err error) {
 	layout := snapshotLayout{
-		height: request.Height, finalEpoch: snapshot.version.Committee.Document.Epoch,
-		chunkCount: uint64(snapshot.state.CountChunks()), channels: snapshot.version.Channels,
+		height: request.Height, finalEpoch: snapshot.Version.Committee.Document.Epoch,
+		chunkCount: uint64(snapshot.state.CountChunks()), channels: snapshot.Version.Channels,
 	}
 	var byteCount uint64
 	for id, isFound := request.PartID, true; isFound && byteCount < request.MinBytes; id, isFound = layout.findNextPart(id) {
@@ -216,9 +217,9 @@ func (c *Chain) encodeParts(snapshot *servedSnapshot, spilled *spill, request Pa
 func (c *Chain) encodePart(snapshot *servedSnapshot, spilled *spill, id PartID) ([]byte, error) {
 	switch id.Kind {
 	case PartHeader:
-		return codec.Encode(snapshot.tip), nil
+		return codec.Encode(snapshot.Tip), nil
 	case PartEpoch:
-		record, err := c.readEpochRecord(id.Index)
+		record, err := c.store.ReadEpochRecord(id.Index)
 		if err != nil {
 			return nil, err
 		}
@@ -230,7 +231,7 @@ func (c *Chain) encodePart(snapshot *servedSnapshot, spilled *spill, id PartID) 
 			return nil, fmt.Errorf("%w: chunk %d", ErrUnavailable, id.Index)
 		}
 		if id.Index >= spilled.firstChunk && id.Index < spilled.getEndChunk() {
-			return spilled.writer.segments.Read(spilled.positions[id.Index-spilled.firstChunk])
+			return spilled.writer.Segments.Read(spilled.positions[id.Index-spilled.firstChunk])
 		}
 		return snapshot.state.EncodeChunk(int(id.Index)), nil
 	default:
@@ -239,12 +240,12 @@ func (c *Chain) encodePart(snapshot *servedSnapshot, spilled *spill, id PartID) 
 }
 
 func (c *Chain) encodeOutboxPart(snapshot *servedSnapshot, id PartID) (encoded []byte, err error) {
-	if int(id.Destination) >= len(snapshot.outboxes) {
+	if int(id.Destination) >= len(snapshot.Outboxes) {
 		return nil, fmt.Errorf("%w: outbox for shard %d", ErrUnavailable, id.Destination)
 	}
-	box := &snapshot.outboxes[id.Destination]
-	part := outboxPart{base: box.base}
-	part.entries, part.remainder, err = box.readRange(c.newPageReader(id.Destination), id.Index, outboxEntriesPerPart, box.getSize())
+	box := &snapshot.Outboxes[id.Destination]
+	part := outboxPart{base: box.Base}
+	part.entries, part.remainder, err = box.ReadRange(c.store.NewPageReader(id.Destination), id.Index, outboxEntriesPerPart, box.GetSize())
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/nalora/nalora/internal/core/chain/checkpoint"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/storage/store"
 )
@@ -33,7 +34,7 @@ func (r *Restore) newSink(encodedManifest []byte) (snapshotSink, error) {
 }
 
 // getSortRunLength returns the number of addresses that a download sorts at a time. Each takes 1/15 of the memory of a resident account.
-func (c *Chain) getSortRunLength() int { return 2 * c.getResidentLimit() }
+func (c *Chain) getSortRunLength() int { return 2 * c.checkpoints.GetResidentLimit() }
 
 // plainSink builds a small state in memory.
 type plainSink struct {
@@ -45,11 +46,11 @@ func (s plainSink) AddChunk(index int, encoded []byte) error {
 	if err := s.Restorer.AddChunk(index, encoded); err != nil {
 		return err
 	}
-	return s.restore.writer.writeRecord(encoded)
+	return s.restore.writer.WriteRecord(encoded)
 }
 
 func (s plainSink) finishState() (err error) {
-	if err = s.restore.writer.segments.Sync(); err == nil {
+	if err = s.restore.writer.Segments.Sync(); err == nil {
 		s.restore.state, err = s.Finish()
 	}
 	return err
@@ -59,24 +60,18 @@ func (s plainSink) finishState() (err error) {
 type indexedSink struct {
 	*ledger.CheckpointImporter
 	restore *Restore
-	runs    runStorage
+	runs    checkpoint.RunStorage
 }
 
-// runStorage reads the checkpoint while it is unfinished. It implements ledger.Storage.
-type runStorage struct{ store.PayloadReader }
+func (s *indexedSink) GetPosition() uint64 { return s.restore.writer.Segments.GetPayloadPosition() }
 
-// ReportFailure does nothing, because the importer returns the error.
-func (*runStorage) ReportFailure(error) {}
-
-func (s *indexedSink) GetPosition() uint64 { return s.restore.writer.segments.GetPayloadPosition() }
-
-func (s *indexedSink) WriteRecord(record []byte) error { return s.restore.writer.writeRecord(record) }
+func (s *indexedSink) WriteRecord(record []byte) error { return s.restore.writer.WriteRecord(record) }
 
 func (s *indexedSink) OpenStorage() (ledger.Storage, error) {
-	if err := s.restore.writer.segments.Sync(); err != nil {
+	if err := s.restore.writer.Segments.Sync(); err != nil {
 		return nil, err
 	}
-	segments, err := s.restore.chain.openCheckpoint(new(s.restore.getCheckpoint()))
+	segments, err := s.restore.chain.checkpoints.OpenRecords(new(s.restore.getCheckpoint()))
 	if err == nil {
 		s.runs.SetSegments(segments)
 	}
@@ -85,11 +80,11 @@ func (s *indexedSink) OpenStorage() (ledger.Storage, error) {
 
 func (s *indexedSink) finishState() (err error) {
 	r := s.restore
-	if err := errors.Join(s.Finish(), s.runs.Close(), r.writer.segments.Sync()); err != nil {
+	if err := errors.Join(s.Finish(), s.runs.Close(), r.writer.Segments.Sync()); err != nil {
 		return err
 	}
 	s.CheckpointImporter = nil // The state needs as much memory again.
-	if r.state, r.paged, _, err = r.chain.openIndexedState(r.getCheckpoint()); err == nil && r.state == nil {
+	if r.state, r.paged, _, err = r.chain.checkpoints.OpenIndexedState(r.getCheckpoint()); err == nil && r.state == nil {
 		err = fmt.Errorf("%w: checkpoint %d has no footer after it was written", store.ErrDamaged, r.id)
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/chain/checkpoint"
 	"github.com/nalora/nalora/internal/storage/store"
 )
 
@@ -16,7 +17,7 @@ const (
 // spill holds the chunks of a served snapshot on disk, so that its download needs no memory however long it takes. It uses the
 // checkpoint directory of the snapshot's ID, which is garbage after a restart.
 type spill struct {
-	writer     checkpointWriter
+	writer     checkpoint.Writer
 	firstChunk uint64
 	positions  []store.Position // Of the durable chunks from firstChunk on.
 	isStarted  bool
@@ -69,17 +70,17 @@ func (c *Chain) advanceSpill(now time.Time) {
 
 // writeSpillStep runs off the loop.
 func (c *Chain) writeSpillStep(snapshot *servedSnapshot, next *spill) (err error) {
-	if next.writer.segments == nil {
-		if next.writer, err = c.openCheckpointWriter(snapshot.id, 0); err != nil {
+	if next.writer.Segments == nil {
+		if next.writer, err = c.checkpoints.OpenWriter(snapshot.id, 0); err != nil {
 			return err
 		}
 	}
-	segments, chunkCount := next.writer.segments, uint64(snapshot.state.CountChunks())
+	segments, chunkCount := next.writer.Segments, uint64(snapshot.state.CountChunks())
 	defer func() { err = errors.Join(err, segments.Close()) }()
 	for byteCount := 0; byteCount < spillStepBytes && next.getEndChunk() < chunkCount; {
 		chunk, position := snapshot.state.EncodeChunk(int(next.getEndChunk())), store.GetRecordPosition(segments.GetPayloadPosition())
 		c.config.Budget.RecordWrite(uint64(len(chunk)))
-		if err := next.writer.writeRecord(chunk); err != nil {
+		if err := next.writer.WriteRecord(chunk); err != nil {
 			return err
 		}
 		next.positions, byteCount = append(next.positions, position), byteCount+len(chunk)
@@ -91,6 +92,6 @@ func (c *Chain) writeSpillStep(snapshot *servedSnapshot, next *spill) (err error
 // deleteSpill frees the disk at once. After an error the next manifest that is saved does.
 func (c *Chain) deleteSpill(snapshot *servedSnapshot) {
 	if snapshot.spill.isStarted {
-		c.startJob(func() error { return c.config.FS.RemoveAll(c.files.getCheckpointPath(snapshot.id)) }, func(time.Time, error) {})
+		c.startJob(func() error { return c.config.FS.RemoveAll(c.checkpoints.GetPath(snapshot.id)) }, func(time.Time, error) {})
 	}
 }

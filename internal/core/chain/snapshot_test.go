@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/core/chain/chaintest"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/storage/store/storetest"
@@ -72,7 +73,7 @@ func backfillOnce(t *testing.T, node, source *chaintest.Node) (backfillErr error
 	} else {
 		run, err := source.ReadRun(max(gap.NextBlock, source.GetFirstHeight()), 1)
 		require.NoError(t, err)
-		node.BackfillBlocks(gap, []chain.Run{*run}, done)
+		node.BackfillBlocks(gap, []blockstore.Run{*run}, done)
 	}
 	node.Executor.RunAll(node.Now)
 	node.RunJobs()

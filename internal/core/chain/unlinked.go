@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/chain/damage"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -44,7 +45,7 @@ func (c *Chain) findUnlinkedCommit(now time.Time) *protocol.CertifiedHeader {
 	if lostHeight := s.lostHeight.Load(); lostHeight != 0 && lostHeight <= committed.Header.Height {
 		s.lostHeight.Store(0)
 		s.blockedAt = time.Time{}
-		c.damage.updateState(func(next *damageState) { next.repairedCount++ })
+		c.damage.UpdateState(func(next *damage.State) { next.RepairedCount++ })
 	}
 	if len(s.commits) == 0 {
 		s.commits = nil
@@ -77,7 +78,7 @@ func (c *Chain) resumeReplay(now time.Time) {
 		return
 	}
 	s.isRunning = true
-	c.startJob(func() error { return next.Verify(c.network, document) }, func(now time.Time, err error) {
+	c.startJob(func() error { return next.Verify(c.store.Network, document) }, func(now time.Time, err error) {
 		if err == nil {
 			err = c.Finalize(now, &next.Certificate)
 		}

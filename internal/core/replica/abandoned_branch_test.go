@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/core/chain/chaintest"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/protocol"
@@ -20,7 +21,7 @@ type referenceArchive struct {
 
 func (a referenceArchive) GetReleasedHeight() uint64 { return uint64(len(a.reference.Results)) }
 
-func (a referenceArchive) ReadBlock(_ *chain.Chain, height uint64) (*protocol.Block, error) {
+func (a referenceArchive) ReadBlock(_ blockstore.Reader, height uint64) (*protocol.Block, error) {
 	return a.reference.Results[height].Block, nil
 }
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/outbox"
 	"github.com/nalora/nalora/internal/core/consensus"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/protocol"
@@ -31,7 +31,7 @@ func (r *Replica) checkRemoteRecord(head *ledger.Version, shard protocol.ShardID
 	own, document, abandoned := &head.Channels[shard], &head.Committee.Document, r.config.AbandonedBranch
 	isPrefix, err := r.chain.HasOutboxPrefix(shard, remote.Inbox)
 	// A shard that lacks deleted entries keeps the branch of a fork, and compares its inbox with this outbox itself.
-	hasOtherBlock := (!isPrefix && remote.Inbox.Size >= chain.CountDeletedEntries(own)) || remote.PeerEpoch > document.Epoch ||
+	hasOtherBlock := (!isPrefix && remote.Inbox.Size >= outbox.CountDeletedEntries(own)) || remote.PeerEpoch > document.Epoch ||
 		(remote.PeerEpoch == document.Epoch && remote.PeerDocumentHash != protocol.HashValue(document))
 	switch {
 	case err != nil:
@@ -68,7 +68,7 @@ func (r *Replica) checkOwnRecord(head *ledger.Version, shard protocol.ShardID) e
 		epoch++
 	}
 	if own.Inbox.Size > remote.Outbox.Size || own.PeerEpoch > epoch ||
-		chain.CountDeletedEntries(own) > max(remote.Inbox.Size, proof.AvailableCount) {
+		outbox.CountDeletedEntries(own) > max(remote.Inbox.Size, proof.AvailableCount) {
 		return fmt.Errorf("it waits for shard %d, which lacks a block that this shard has accepted", shard)
 	}
 	remainder, isProved := r.sliceReplay.proveRemainder(shard, own.Inbox.Size, proof)

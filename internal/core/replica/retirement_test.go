@@ -146,7 +146,7 @@ func TestRetiredValidatorErasesANewerKeyThanItsStateOnceItsSuccessorsRefuseIt(t 
 			envelope, _, err := statesync.DecodeMessage(request.Topic, request.Payload)
 			require.NoError(t, err)
 			envelope.Kind = statesync.KindInventory
-			report := &statesync.InventoryReport{BlockInventory: *r.chain.GetInventory(), IsReceiverServed: isServed}
+			report := &statesync.InventoryReport{Inventory: *r.chain.GetInventory(), IsReceiverServed: isServed}
 			require.NoError(t, r.syncer.Handle(now, request.To, peer.TopicFeed, envelope.EncodeMessage(report)))
 		}
 		r.applyRetirement(now)

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -23,7 +23,7 @@ const (
 // backfill fetches what a snapshot skipped, one response at a time.
 type backfill struct {
 	requester
-	gap       chain.Gap // The gap of the newest request.
+	gap       blockstore.Gap // The gap of the newest request.
 	isStoring bool
 	// offers holds the peers that have claimed or delivered blocks of a gap, oldest first. They need not be sources.
 	offers           []peer.ID
@@ -48,7 +48,7 @@ func (s *Syncer) tickBackfill(now time.Time) time.Time {
 	}
 	// Header hashes do not wait for room: without them the node cannot verify the archive, and so cannot delete anything.
 	if !s.chain.HasBackfillRoom(targetRunBytes) {
-		if gaps = slices.DeleteFunc(slices.Clone(gaps), func(gap chain.Gap) bool { return gap.NextHash >= gap.End }); len(gaps) == 0 {
+		if gaps = slices.DeleteFunc(slices.Clone(gaps), func(gap blockstore.Gap) bool { return gap.NextHash >= gap.End }); len(gaps) == 0 {
 			return now.Add(budgetCheckInterval)
 		}
 	}
@@ -84,14 +84,14 @@ func (s *Syncer) tickBackfill(now time.Time) time.Time {
 }
 
 // beginBackfillRound takes the oldest gap first, but one that no source can fill must not block the others.
-func (s *Syncer) beginBackfillRound(gaps []chain.Gap, hasRoundFailed bool) {
+func (s *Syncer) beginBackfillRound(gaps []blockstore.Gap, hasRoundFailed bool) {
 	b := &s.backfill
 	if hasRoundFailed {
 		if b.failedRoundCount++; b.failedRoundCount == roundsBeforeWarning {
 			s.config.Logger.Warn("no source has supplied the blocks that a snapshot skipped; still trying", "height", b.gap.NextBlock)
 		}
 	}
-	isSameGap := func(gap chain.Gap) bool { return gap.End == b.gap.End }
+	isSameGap := func(gap blockstore.Gap) bool { return gap.End == b.gap.End }
 	index := slices.IndexFunc(gaps, isSameGap)
 	if hasRoundFailed || index < 0 {
 		index = (index + 1) % len(gaps)
@@ -125,14 +125,15 @@ func (s *Syncer) handleBackfill(received *response) (err error) {
 	}
 	b.isStoring = true
 	if b.gap.NextHash < b.gap.End {
-		run := new(chain.HashRun)
+		run := new(blockstore.HashRun)
 		if err = codec.Decode(body, run); err == nil {
 			s.chain.BackfillHashes(b.gap, run, finishStoring)
 		}
 	} else {
 		var runs RunList
 		if err = codec.Decode(body, &runs); err == nil {
-			isShort = len(body) < targetRunBytes/2 && len(runs) < maxMessageRuns && len(runs[len(runs)-1].Blocks) < chain.MaxRunBlocks/2
+			isShort = len(body) < targetRunBytes/2 && len(runs) < maxMessageRuns &&
+				len(runs[len(runs)-1].Blocks) < blockstore.MaxRunBlocks/2
 			storeRuns := s.chain.BackfillBlocks
 			if b.failedRoundCount >= roundsBeforeSkip {
 				storeRuns = s.chain.BackfillPastHole

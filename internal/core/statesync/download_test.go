@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/core/mempool"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/internal/core/peer/peertest"
@@ -135,7 +136,7 @@ func TestCatchUpProgressesWhenEveryResponseIsLate(t *testing.T) {
 
 func TestCatchUpCrossesLongRunWithoutCertificate(t *testing.T) {
 	c := newCluster(t, 1, 1)
-	for range chain.MaxRunBlocks + 10 {
+	for range blockstore.MaxRunBlocks + 10 {
 		c.reference.AppendTransactions()
 	}
 	follower := c.addFollower(Config{})

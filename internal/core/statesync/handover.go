@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -26,13 +26,13 @@ type handover struct {
 
 // InventoryReport is the body of KindInventory.
 type InventoryReport struct {
-	chain.BlockInventory
+	blockstore.Inventory
 	IsReceiverServed bool // The receiver may read the sender's chain.
 }
 
 // Code implements codec.Value.
 func (r *InventoryReport) Code(c *codec.Codec) {
-	r.BlockInventory.Code(c)
+	r.Inventory.Code(c)
 	c.Bool(&r.IsReceiverServed)
 }
 
@@ -118,7 +118,7 @@ func (s *Syncer) handleInventory(now time.Time, from peer.ID, header Envelope, b
 		if header.Height < s.getHeight() {
 			s.sendMessage(from, KindOfferBlocks, 0, nil)
 		}
-		if s.chain.CanFillGap(&report.BlockInventory) {
+		if s.chain.CanFillGap(&report.Inventory) {
 			s.sendMessage(from, KindOfferBackfill, 0, nil)
 		}
 	}
@@ -129,7 +129,7 @@ func (s *Syncer) handleInventory(now time.Time, from peer.ID, header Envelope, b
 	if s.chain.HaveBlocksExpired(now, report.FirstHeight) { // This node would not keep them either.
 		report.FirstHeight = 0
 	}
-	if s.chain.IsCoveredBy(&report.BlockInventory) && !slices.Contains(h.replicas, from) {
+	if s.chain.IsCoveredBy(&report.Inventory) && !slices.Contains(h.replicas, from) {
 		h.replicas = append(h.replicas, from)
 	}
 	if !report.IsReceiverServed && !slices.Contains(h.refusers, from) {

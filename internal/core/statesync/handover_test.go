@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/internal/core/peer/peertest"
 	"github.com/nalora/nalora/protocol"
@@ -84,8 +85,8 @@ func TestSuccessorsThatLagConfirmNothing(t *testing.T) {
 func TestBlocksThatASuccessorHasDeletedAreNotReplicated(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	c.appendBlocks(3)
-	require.True(t, c.sources[0].IsCoveredBy(&chain.BlockInventory{FirstHeight: 1}))
-	require.False(t, c.sources[0].IsCoveredBy(&chain.BlockInventory{FirstHeight: 2}))
+	require.True(t, c.sources[0].IsCoveredBy(&blockstore.Inventory{FirstHeight: 1}))
+	require.False(t, c.sources[0].IsCoveredBy(&blockstore.Inventory{FirstHeight: 2}))
 }
 
 func TestMembersBackfillFromTheirFollower(t *testing.T) {
@@ -146,8 +147,10 @@ func TestHeaderHashesOfDeletedBlocksMustBeReplicatedToo(t *testing.T) {
 	retired := c.addNode(Config{MaxCatchUpBytes: snapshotLag})
 	c.waitForTip(retired, time.Second)
 	c.runUntil(time.Minute, func() bool { return retired.IsHistoryComplete() && retired.GetFirstHeight() > 10 })
-	require.True(t, retired.IsCoveredBy(&chain.BlockInventory{FirstHeight: 10}))
-	require.False(t, retired.IsCoveredBy(&chain.BlockInventory{FirstHeight: 10, Gaps: []chain.Gap{{NextHash: 1, NextBlock: 10, End: 10}}}))
+	require.True(t, retired.IsCoveredBy(&blockstore.Inventory{FirstHeight: 10}))
+	require.False(t, retired.IsCoveredBy(&blockstore.Inventory{
+		FirstHeight: 10, Gaps: []blockstore.Gap{{NextHash: 1, NextBlock: 10, End: 10}},
+	}))
 }
 
 func TestMembersThatAllLostTheirDataSyncFromTheirFollower(t *testing.T) {
@@ -195,7 +198,7 @@ func TestRetiredNodeBelievesOnlyRequestedReportsOfOverAThirdOfTheStake(t *testin
 	retired.SetSuccessors(buildCommittee(successors))
 	requireAfterReports := func(isExpected bool, requestID uint64, reporters ...peer.ID) {
 		header := Envelope{Kind: KindInventory, RequestID: requestID, Height: 1 << 40}
-		report := header.EncodeMessage(&InventoryReport{BlockInventory: chain.BlockInventory{FirstHeight: 1}})
+		report := header.EncodeMessage(&InventoryReport{Inventory: blockstore.Inventory{FirstHeight: 1}})
 		for _, reporter := range reporters {
 			require.NoError(t, retired.Handle(c.now, reporter, peer.TopicFeed, report))
 		}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -29,7 +29,7 @@ type importer struct {
 }
 
 type queuedRun struct {
-	chain.Run
+	blockstore.Run
 	bytes        int
 	earlierErr   error            // Of another run in the same message.
 	isAtTip      bool             // Its source pushed it as the newest blocks of the shard.
@@ -39,7 +39,7 @@ type queuedRun struct {
 	done func(now time.Time, run *queuedRun, err error)
 }
 
-// runVerification is one call of chain.Run.Verify.
+// runVerification is one call of blockstore.Run.Verify.
 type runVerification struct {
 	document  *protocol.StakeDocument
 	blocks    []*protocol.Block

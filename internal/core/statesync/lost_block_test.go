@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/storage/store"
 )
 
@@ -21,7 +21,7 @@ func TestBackfillContinuesPastABlockThatIsLostEverywhere(t *testing.T) {
 	joiner := c.addNode(Config{MaxCatchUpBytes: 1})
 	c.waitForTip(joiner, 10*time.Second)
 	c.runFor(time.Minute)
-	require.Equal(t, []chain.Gap{{NextHash: lostHeight + 1, NextBlock: lostHeight, End: lostHeight + 1}}, joiner.ListGaps())
+	require.Equal(t, []blockstore.Gap{{NextHash: lostHeight + 1, NextBlock: lostHeight, End: lostHeight + 1}}, joiner.ListGaps())
 	_, err := joiner.ReadBlock(lostHeight + 1)
 	require.NoError(t, err)
 	gateway.isDown = false

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/damage"
+	"github.com/nalora/nalora/internal/core/chain/repair"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/internal/core/retry"
 	"github.com/nalora/nalora/protocol/codec"
@@ -13,15 +15,15 @@ import (
 // recordReadBytes expresses the cost of looking up one requested record as a size.
 const recordReadBytes = 4096
 
-// repair asks the peers in turn for copies of damaged records, one range at a time.
-type repair struct {
+// repairFetcher asks the peers in turn for copies of damaged records, one range at a time.
+type repairFetcher struct {
 	requester
 	newest    *chain.Repair // The subject of the newest request.
 	isActive  bool          // A round for newest is in progress.
 	isStoring bool
 	// The next round for missing records starts at retryAt, with those from retryID on.
 	retryAt time.Time
-	retryID chain.RecordID
+	retryID damage.RecordID
 }
 
 // listCopyHolders returns every node that may store this shard's records.
@@ -59,7 +61,7 @@ func (s *Syncer) tickRepair(now time.Time) time.Time {
 	holders, request := s.listCopyHolders(), r.newest.Request
 	if r.request.CountSources() >= len(holders) {
 		r.newest.MarkMissing()
-		r.isActive, r.retryAt, r.retryID = false, now.Add(statusInterval), request.First+chain.RecordID(request.Count)
+		r.isActive, r.retryAt, r.retryID = false, now.Add(statusInterval), request.First+damage.RecordID(request.Count)
 		return s.tickRepair(now)
 	}
 	for _, holder := range s.selectSources(now, &r.requester, peer.ID{}, holders) {
@@ -93,7 +95,7 @@ func (s *Syncer) handleCopies(received *response) {
 }
 
 func (s *Syncer) serveCopies(now time.Time, from peer.ID, header Envelope, body []byte) error {
-	var request chain.RecordRequest
+	var request repair.Request
 	if err := codec.Decode(body, &request); err != nil {
 		return err
 	}

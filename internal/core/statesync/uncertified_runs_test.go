@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/core/chain/chaintest"
 	"github.com/nalora/nalora/internal/core/peer/peertest"
 	"github.com/nalora/nalora/protocol"
@@ -18,7 +18,7 @@ import (
 func (c *cluster) buildUncertifiedRun(source *testNode) *RunList {
 	proof, err := source.ProveHeader(source.GetHeight()-1, source.Tip())
 	require.NoError(c.t, err)
-	run := chain.Run{Last: proof}
+	run := blockstore.Run{Last: proof}
 	for _, result := range c.reference.Results[1:source.GetHeight()] {
 		run.Blocks = append(run.Blocks, codec.Encode(result.Block))
 	}

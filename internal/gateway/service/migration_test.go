@@ -11,6 +11,7 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/core/chain/chaintest"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/gateway/follower"
@@ -39,7 +40,7 @@ func (f *fixture) replaceRetentionWithArchive(commitBlocks func()) {
 	receipts, err := receiptstore.Open(receiptstore.Config{
 		FS: vfs.NewMem(), Directory: "archive", FindUnarchivedHeight: archive.FindUnarchivedHeight,
 		GetFirstHeight:  func() uint64 { return max(node.GetFirstHeight(), archive.GetReleasedHeight()) },
-		GetArchiveStart: func() uint64 { return node.ReadArchiveStart(chain.ArchivedReceipts) },
+		GetArchiveStart: func() uint64 { return node.ReadArchiveStart(blockstore.ArchivedReceipts) },
 		NewColdReader: func(ctx context.Context, height uint64) *coldstore.Reader {
 			return archive.NewReader(ctx, node.Chain, height)
 		},

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -104,7 +104,7 @@ func (s *series) findConflictingCopies(listed listedSegment) (conflicting copySe
 		})
 		if err == nil {
 			return conflicting, nil
-		} else if failure = err; errors.Is(err, chain.ErrConflict) {
+		} else if failure = err; errors.Is(err, blockstore.ErrConflict) {
 			conflicting |= 1 << index
 		}
 	}

@@ -15,7 +15,8 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
+	"github.com/nalora/nalora/internal/core/chain/damage"
 	"github.com/nalora/nalora/internal/storage/objectstore"
 	"github.com/nalora/nalora/protocol"
 )
@@ -110,7 +111,7 @@ func New(ctx context.Context, config Config) *Archive {
 	}
 	a := &Archive{ctx: ctx, config: config, prefix: fmt.Sprintf("%s/shard-%d/%s/", config.Network, config.Shard, format)}
 	a.suspensions.ends, a.memoryBudget = map[int]time.Time{}, newMemoryBudget()
-	a.blocks, a.receipts = newCatalog(a.prefix+chain.ArchivedBlocks+"/"), newCatalog(a.prefix+chain.ArchivedReceipts+"/")
+	a.blocks, a.receipts = newCatalog(a.prefix+blockstore.ArchivedBlocks+"/"), newCatalog(a.prefix+blockstore.ArchivedReceipts+"/")
 	a.objects, _ = lru.New[objectID, *object](cachedObjectCount) // Fails only for a size below 1.
 	a.entryPacks, _ = lru.New[entryPackID, []lazyEntry](cachedEntryPackCount)
 	a.transferPacks, _ = lru.New[packID, []transfer](cachedTransferPackCount)
@@ -149,7 +150,7 @@ func (a *Archive) readFromCopies(ctx context.Context, copyIndexes []int, series 
 		err := a.readCopy(ctx, objectID{copyIndex, series.getStoredName(heights, copyIndex)}, read)
 		if err == nil {
 			return nil
-		} else if errors.Is(err, chain.ErrUnavailable) || ctx.Err() != nil { // The copy is not at fault.
+		} else if errors.Is(err, damage.ErrUnavailable) || ctx.Err() != nil { // The copy is not at fault.
 			return fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 		series.reportSuspect(heights)
@@ -185,7 +186,7 @@ func (a *Archive) readObject(ctx context.Context, id objectID, read func(*object
 	}
 	if cached, isCached := a.objects.Get(id); isCached {
 		err := cached.runRead(read)
-		if err == nil || errors.Is(err, chain.ErrUnavailable) {
+		if err == nil || errors.Is(err, damage.ErrUnavailable) {
 			return err
 		}
 		if a.objects.Remove(id); errors.Is(err, context.DeadlineExceeded) {

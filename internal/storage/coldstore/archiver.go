@@ -12,7 +12,8 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
+	"github.com/nalora/nalora/internal/core/chain/checkpoint"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -28,9 +29,18 @@ type ReceiptSource interface {
 	ReadBlocks(begin, end uint64) ([][]protocol.Receipt, error)
 }
 
+// Source is the chain whose blocks an Archiver stores. Its methods are safe for concurrent use.
+type Source interface {
+	blockstore.Reader
+	IsHistoryComplete() bool
+	LoadGenesisState() (*checkpoint.SecondState, error)
+	ReadArchiveStart(kind string) (height uint64)
+	SaveArchiveStart(kind string, height uint64) error
+}
+
 // ArchiverConfig holds the arguments of NewArchiver.
 type ArchiverConfig struct {
-	Chain    *chain.Chain
+	Chain    Source
 	Receipts ReceiptSource // Nil on a validator.
 	NodeKey  protocol.PublicKey
 	// WindowBytes is the size of the newest blocks, which are released only while IsBudgetReached, if set, holds. A gateway without

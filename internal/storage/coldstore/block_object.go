@@ -7,7 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -151,7 +151,7 @@ func decodeHeaders(heights segment, source *object) (headers headerList, _ error
 }
 
 // readHeaders returns the headers of source, verified against the header hashes of trusted.
-func readHeaders(trusted *chain.Chain, heights segment, source *object) (headerList, error) {
+func readHeaders(trusted blockstore.Reader, heights segment, source *object) (headerList, error) {
 	if cached := source.headers.Load(); cached != nil {
 		return *cached, nil
 	}

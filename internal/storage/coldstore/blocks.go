@@ -5,7 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
+	"github.com/nalora/nalora/internal/core/chain/damage"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -24,7 +25,9 @@ func (a *Archive) findBlockSegment(height uint64) (segment, error) {
 
 // readBlockObject calls read with a copy of a segment that has the block at height. An object of format version 3 can be of another
 // branch, and overlap one of this branch until an Archiver has removed its name.
-func (a *Archive) readBlockObject(ctx context.Context, trusted *chain.Chain, height uint64, read func(headerList, *object) error) error {
+func (a *Archive) readBlockObject(
+	ctx context.Context, trusted blockstore.Reader, height uint64, read func(headerList, *object) error,
+) error {
 	a.setChain(trusted)
 	heights, err := a.findBlockSegment(height)
 	if err != nil {
@@ -38,7 +41,7 @@ func (a *Archive) readBlockObject(ctx context.Context, trusted *chain.Chain, hei
 			}
 			return read(headers, source)
 		})
-		if !errors.Is(err, chain.ErrConflict) && !errors.Is(err, chain.ErrUnavailable) {
+		if !errors.Is(err, blockstore.ErrConflict) && !errors.Is(err, damage.ErrUnavailable) {
 			return err
 		}
 		next, isFound := a.blocks.findSegment(height, failed...)
@@ -50,7 +53,7 @@ func (a *Archive) readBlockObject(ctx context.Context, trusted *chain.Chain, hei
 }
 
 // ReadBlock implements chain.Archive. It keeps the last segment in memory, because callers read in order.
-func (a *Archive) ReadBlock(trusted *chain.Chain, height uint64) (*protocol.Block, error) {
+func (a *Archive) ReadBlock(trusted blockstore.Reader, height uint64) (*protocol.Block, error) {
 	if cached := a.lastSegment.Load(); cached != nil {
 		if offset := height - (*cached)[0].Header.Height; offset < uint64(len(*cached)) {
 			return (*cached)[offset], nil
@@ -65,7 +68,7 @@ func (a *Archive) ReadBlock(trusted *chain.Chain, height uint64) (*protocol.Bloc
 }
 
 // downloadBlocks returns the verified blocks of the segment that has height.
-func (a *Archive) downloadBlocks(ctx context.Context, trusted *chain.Chain, height uint64) (blocks []*protocol.Block, _ error) {
+func (a *Archive) downloadBlocks(ctx context.Context, trusted blockstore.Reader, height uint64) (blocks []*protocol.Block, _ error) {
 	err := a.readBlockObject(ctx, trusted, height, func(headers headerList, source *object) error {
 		loaded, err := source.loadFrames()
 		if err == nil {
@@ -77,7 +80,7 @@ func (a *Archive) downloadBlocks(ctx context.Context, trusted *chain.Chain, heig
 }
 
 // readBlocks returns the verified blocks of heights, from the chain as far as that has them.
-func (a *Archive) readBlocks(ctx context.Context, trusted *chain.Chain, heights segment) (blocks []*protocol.Block, _ error) {
+func (a *Archive) readBlocks(ctx context.Context, trusted blockstore.Reader, heights segment) (blocks []*protocol.Block, _ error) {
 	for height := heights.Begin; height < heights.End; height = heights.Begin + uint64(len(blocks)) {
 		if block, err := trusted.ReadBlock(height); err == nil {
 			blocks = append(blocks, block)
@@ -124,7 +127,7 @@ func (a *Archive) readTransfer(ctx context.Context, heights segment, ordinal uin
 }
 
 // readHeader returns a verified header, from the chain if that has it.
-func (a *Archive) readHeader(ctx context.Context, trusted *chain.Chain, height uint64) (*protocol.Header, error) {
+func (a *Archive) readHeader(ctx context.Context, trusted blockstore.Reader, height uint64) (*protocol.Header, error) {
 	header, err := trusted.ReadHeader(height)
 	if err == nil {
 		return header, nil
@@ -136,10 +139,10 @@ func (a *Archive) readHeader(ctx context.Context, trusted *chain.Chain, height u
 	return header, wrapUnavailable(height, err)
 }
 
-// wrapUnavailable wraps chain.ErrUnavailable, so that the failed read of a block is not held against an object of receipts.
+// wrapUnavailable wraps damage.ErrUnavailable, so that the failed read of a block is not held against an object of receipts.
 func wrapUnavailable(height uint64, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("the block at height %d is %w: %w", height, chain.ErrUnavailable, err)
+	return fmt.Errorf("the block at height %d is %w: %w", height, damage.ErrUnavailable, err)
 }

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 )
@@ -55,8 +55,8 @@ func (l listing) getCopies() copySet { return l.branchCopies | l.version3Copies 
 // catalog holds the names of one kind of object, except those of other branches. They are only claims of the stores.
 type catalog struct {
 	prefix   string
-	suspects chan segment // Segments of which a read has failed.
-	trusted  atomic.Pointer[chain.Chain]
+	suspects chan segment                      // Segments of which a read has failed.
+	trusted  atomic.Pointer[blockstore.Reader] // See getChain.
 
 	claimMutex sync.Mutex // Serializes addClaims, and guards the next group.
 	// unresolved holds the claims whose header hash the chain does not have yet, in ascending order.
@@ -230,7 +230,7 @@ func (c *catalog) listSegments(endHeight uint64) (_ []segment, covered store.Ran
 }
 
 func (c *catalog) getTip() *protocol.Header {
-	if trusted := c.trusted.Load(); trusted != nil {
+	if trusted := c.getChain(); trusted != nil {
 		return &trusted.GetCommitted().Header
 	}
 	return new(protocol.Header)

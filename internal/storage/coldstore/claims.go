@@ -7,7 +7,8 @@ import (
 	"path"
 	"slices"
 
-	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
+	"github.com/nalora/nalora/internal/core/chain/damage"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -43,7 +44,7 @@ func (c *catalog) parseName(name string) (named claim, isValid bool) {
 
 // readBranch returns the claim of heights on this node's branch, without copies.
 func (c *catalog) readBranch(heights segment) (claim, error) {
-	hash, err := c.trusted.Load().ReadHeaderHash(heights.End - 1)
+	hash, err := c.getChain().ReadHeaderHash(heights.End - 1)
 	return claim{segment: heights, branch: newBranchID(hash), hasBranch: true}, err
 }
 
@@ -51,7 +52,7 @@ func (c *catalog) readBranch(heights segment) (claim, error) {
 func (c *catalog) addClaims(claims ...claim) {
 	c.claimMutex.Lock()
 	defer c.claimMutex.Unlock()
-	trusted, hashCount := c.trusted.Load(), uint64(0)
+	trusted, hashCount := c.getChain(), uint64(0)
 	if trusted != nil {
 		hashCount = trusted.CountHeaderHashes()
 	}
@@ -66,7 +67,7 @@ func (c *catalog) addClaims(claims ...claim) {
 	c.unresolved, c.resolvedHashCount = nil, hashCount
 	for _, claimed := range claims {
 		c.listedEnd.Store(max(c.listedEnd.Load(), claimed.End))
-		own, err := claim{}, chain.ErrUnavailable
+		own, err := claim{}, damage.ErrUnavailable
 		if claimed.hasBranch && trusted != nil && trusted.HasHeaderHash(claimed.End-1) {
 			own, err = c.readBranch(claimed.segment)
 		}
@@ -112,10 +113,18 @@ func (c *catalog) listClaimsAcross(height, tipHeight uint64) (claims []claim) {
 }
 
 // setChain tells the catalogs whose branch they hold.
-func (a *Archive) setChain(trusted *chain.Chain) {
+func (a *Archive) setChain(trusted blockstore.Reader) {
 	for _, c := range [...]*catalog{a.blocks, a.receipts} {
-		if c.trusted.Swap(trusted) != trusted {
+		if previous := c.trusted.Swap(&trusted); previous == nil || *previous != trusted {
 			c.addClaims()
 		}
 	}
+}
+
+// getChain returns the argument of setChain, or nil.
+func (c *catalog) getChain() blockstore.Reader {
+	if trusted := c.trusted.Load(); trusted != nil {
+		return *trusted
+	}
+	return nil
 }

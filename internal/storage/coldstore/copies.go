@@ -14,7 +14,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/damage"
 	"github.com/nalora/nalora/internal/storage/objectstore"
 	"github.com/nalora/nalora/protocol"
 )
@@ -153,7 +153,7 @@ func (c *segmentCheck) downloadCopy(next *segmentCopy, expectedSize int64) error
 // harmless. But an object is not built for a store that fails every request.
 func (c *segmentCheck) isFaulty(checked *segmentCopy) bool {
 	return checked.err != nil && checked.isResponsive() && !errors.Is(checked.err, objectstore.ErrRangeIgnored) &&
-		!errors.Is(checked.err, chain.ErrUnavailable) &&
+		!errors.Is(checked.err, damage.ErrUnavailable) &&
 		(c.valid != nil || needsUpload(checked.err) || errors.Is(checked.err, errRequestFailed))
 }
 
@@ -195,7 +195,7 @@ func (c *segmentCheck) writeCopies(copies []*segmentCopy, name string) {
 
 // needsUpload reports whether err shows that an object is missing or damaged, rather than that its store or this node has failed.
 func needsUpload(err error) bool {
-	return (errors.Is(err, fs.ErrNotExist) || errors.Is(err, errInvalid)) && !errors.Is(err, chain.ErrUnavailable)
+	return (errors.Is(err, fs.ErrNotExist) || errors.Is(err, errInvalid)) && !errors.Is(err, damage.ErrUnavailable)
 }
 
 func (c *segmentCheck) verifyContent(reader io.ReaderAt, size int64) error {
@@ -203,7 +203,7 @@ func (c *segmentCheck) verifyContent(reader io.ReaderAt, size int64) error {
 	if err == nil {
 		err = opened.runRead(func(source *object) error { return c.verifyObject(c.heights, source) })
 	}
-	if err == nil || errors.Is(err, chain.ErrUnavailable) { // That is a lack of this node, not a fault of the object.
+	if err == nil || errors.Is(err, damage.ErrUnavailable) { // That is a lack of this node, not a fault of the object.
 		return err
 	}
 	return fmt.Errorf("%w: %w", errInvalid, err)

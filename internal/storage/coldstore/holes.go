@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/damage"
 )
 
 // holeDelay is how long a node waits for data that neither it nor the archive has, before it continues with later segments.
@@ -63,7 +63,7 @@ func (s *series) verifySkipped(now time.Time, listed listedSegment) error {
 		if s.unverifiedSince.IsZero() {
 			s.unverifiedSince = now
 		}
-		if !errors.Is(err, chain.ErrUnavailable) || !s.isHoleOverdue(now, s.unverifiedSince) {
+		if !errors.Is(err, damage.ErrUnavailable) || !s.isHoleOverdue(now, s.unverifiedSince) {
 			return err
 		}
 		s.catalog.reportSuspect(listed.segment) // The scrub goes on reporting it.

@@ -14,7 +14,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 )
@@ -49,7 +49,7 @@ func newSearchState() searchState {
 type Reader struct {
 	ctx       context.Context
 	archive   *Archive
-	trusted   *chain.Chain
+	trusted   blockstore.Reader
 	tipHeight uint64
 	segments  []segment
 	covered   store.Range
@@ -73,7 +73,7 @@ type provenTree struct {
 }
 
 // NewReader returns a Reader of the receipts up to tipHeight.
-func (a *Archive) NewReader(ctx context.Context, trusted *chain.Chain, tipHeight uint64) *Reader {
+func (a *Archive) NewReader(ctx context.Context, trusted blockstore.Reader, tipHeight uint64) *Reader {
 	reader := &Reader{ctx: ctx, archive: a, trusted: trusted, tipHeight: tipHeight, pause: func() {}, skipped: map[int]error{}}
 	reader.segments, reader.covered = a.receipts.listSegments(tipHeight + 1)
 	reader.searchedHeight = math.MaxUint64

@@ -12,7 +12,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/damage"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -44,7 +44,7 @@ func (r *Reader) readReceipts(heights segment, readChecked func(receiptObject) e
 			linked, err := r.archive.readTransfer(r.ctx, heights, ordinal)
 			return linked, wrapUnavailable(heights.Begin, err)
 		}})
-		if err == nil || r.ctx.Err() != nil || (errors.Is(err, errRequestFailed) && !errors.Is(err, chain.ErrUnavailable)) {
+		if err == nil || r.ctx.Err() != nil || (errors.Is(err, errRequestFailed) && !errors.Is(err, damage.ErrUnavailable)) {
 			return err
 		}
 		return r.readWithVerifiedTransfers(heights, source, read)

@@ -6,7 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/checkpoint"
+	"github.com/nalora/nalora/internal/core/chain/damage"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/protocol"
 )
@@ -16,7 +17,7 @@ var errReceiptsNotStored = errors.New("this gateway does not store the receipts"
 // recomputation executes the archived blocks from the genesis, to write receipts that no copy has. It belongs to the series of receipts.
 type recomputation struct {
 	dueAt time.Time // Zero while nothing is lost.
-	state *chain.SecondState
+	state *checkpoint.SecondState
 	err   error
 	// receipts holds those of each block of heights that state has executed.
 	heights  segment
@@ -126,7 +127,7 @@ func (a *Archiver) readOwnReceipts(heights segment) ([][]protocol.Receipt, error
 	}
 	receipts, err := a.config.Receipts.ReadBlocks(heights.Begin, heights.End)
 	if err != nil {
-		return nil, fmt.Errorf("%w, which are %w: %w", errReceiptsNotStored, chain.ErrUnavailable, err)
+		return nil, fmt.Errorf("%w, which are %w: %w", errReceiptsNotStored, damage.ErrUnavailable, err)
 	}
 	return receipts, nil
 }

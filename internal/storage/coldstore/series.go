@@ -8,7 +8,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/damage"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 )
@@ -181,7 +181,7 @@ func (s *series) uploadNext(now time.Time) (hasProgressed bool, err error) {
 	} else if err == nil {
 		_, err = s.ensureCopies(s.selectBounds(!isDue))
 	}
-	if hasProgressed = s.skipArchived() > height; hasProgressed || !errors.Is(err, chain.ErrUnavailable) {
+	if hasProgressed = s.skipArchived() > height; hasProgressed || !errors.Is(err, damage.ErrUnavailable) {
 		return hasProgressed, cmp.Or(err, listErr)
 	}
 	if s.catalog == s.archive.receipts && height <= s.archive.GetReleasedHeight() {

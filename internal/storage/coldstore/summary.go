@@ -71,7 +71,7 @@ func (a *Archive) buildSummaryFrames(group []segment) (_ [][]byte, isVerified bo
 	if _, err := a.receipts.readBranch(last); err != nil {
 		return nil, false, err
 	}
-	reader := a.NewReader(a.ctx, a.receipts.trusted.Load(), last.End-1)
+	reader := a.NewReader(a.ctx, a.receipts.getChain(), last.End-1)
 	bucketsBySegment, isVerified := make([][][]byte, len(group)), true
 	for index, heights := range group {
 		expected, isKnown := a.digests.segments.Get(heights)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/core/discovery"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/internal/core/statesync"
@@ -31,7 +32,7 @@ func (falseHeights) sendFlood(n *Node) {
 	n.floodSyncMessage(statesync.Envelope{Kind: statesync.KindStatus, Height: falseHeight}, nil)
 	n.floodSyncMessage(statesync.Envelope{Kind: statesync.KindOfferBlocks, Height: falseHeight}, nil)
 	n.floodSyncMessage(statesync.Envelope{Kind: statesync.KindInventory, Height: falseHeight},
-		&statesync.InventoryReport{BlockInventory: chain.BlockInventory{FirstHeight: 1}})
+		&statesync.InventoryReport{Inventory: blockstore.Inventory{FirstHeight: 1}})
 }
 
 func (falseHeights) filterOutbound(n *Node, to peer.ID, topic peer.Topic, payload []byte) {
@@ -98,7 +99,7 @@ type epochRecord struct {
 }
 
 func (r *epochRecord) Code(c *codec.Codec) {
-	isExtended := c.ExtensibleTag(chain.GetEpochRecordTag(), true)
+	isExtended := c.ExtensibleTag(blockstore.GetEpochRecordTag(), true)
 	r.change.Code(c)
 	codec.List(c, &r.channels, protocol.MaxShards, (*protocol.Channel).Code)
 	for index := 0; isExtended && index < len(r.extraLeaves); index++ {

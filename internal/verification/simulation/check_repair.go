@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/repair"
 )
 
 // scrubPause lets a node complete several passes in one run.
@@ -38,7 +39,7 @@ func (s *shard) findUnrepairedRecord() (reason string) {
 		}
 		for _, id := range damaged {
 			for _, holder := range holders {
-				copies := *holder.process.replica.Chain().ReadCopies(chain.RecordRequest{First: id, Count: 1})
+				copies := *holder.process.replica.Chain().ReadCopies(repair.Request{First: id, Count: 1})
 				if len(copies[0]) > 0 && (!h.isGateway() || !holder.isGateway()) { // Gateways are not each other's peers.
 					return fmt.Sprintf("%s has not repaired %s, which %s stores", h, id, holder)
 				}

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
+	"github.com/nalora/nalora/internal/core/chain/checkpoint"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
@@ -33,7 +35,7 @@ type shardAuditor struct {
 	outboxes, inboxes []*channelEnd
 	sources           []*sourceBranch
 
-	state          *chain.SecondState
+	state          *checkpoint.SecondState
 	otherUnchecked []string // From each ShardCheck.
 }
 
@@ -165,7 +167,7 @@ func (a *shardAuditor) verifyEpochs() ([]*protocol.StakeDocument, error) {
 // findReadableHeight returns the lowest height from minHeight on whose block the node or its archive should have.
 func (a *shardAuditor) findReadableHeight(minHeight uint64) uint64 {
 	if a.config.Archive != nil && minHeight == 1 { // A retention may have deleted the first blocks before there was an archive.
-		return max(1, a.chain.ReadArchiveStart(chain.ArchivedBlocks))
+		return max(1, a.chain.ReadArchiveStart(blockstore.ArchivedBlocks))
 	} else if a.config.Archive != nil {
 		return minHeight
 	}

@@ -1,14 +1,23 @@
-package chain
+package blockstore
 
 import (
 	"errors"
 	"fmt"
 
+	"github.com/nalora/nalora/internal/core/chain/damage"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
+
+// CheckBodyHash fails unless the header of block commits to its body.
+func CheckBodyHash(block *protocol.Block) error {
+	if block.Body.ComputeHash() != block.Header.BodyHash {
+		return fmt.Errorf("%w: the body at height %d does not match its header", protocol.ErrInvalidProof, block.Header.Height)
+	}
+	return nil
+}
 
 // Limits of one Run. A single block may exceed MaxRunBytes.
 const (
@@ -78,7 +87,7 @@ func (r *Run) Verify(network protocol.NetworkID, document *protocol.StakeDocumen
 			return nil, fmt.Errorf("%w: block %d of the run is not the finalized block %s of epoch %d",
 				protocol.ErrInvalidProof, index, expectedHash, document.Epoch)
 		}
-		if err := checkBodyHash(block); err != nil {
+		if err := CheckBodyHash(block); err != nil {
 			return nil, err
 		}
 		blocks[index], expectedHash = block, block.Header.ParentHash
@@ -87,12 +96,12 @@ func (r *Run) Verify(network protocol.NetworkID, document *protocol.StakeDocumen
 }
 
 // ReadRun returns the blocks from firstHeight on, up to the first certificate after targetBytes, the
-// end of their epoch or the tip. It is safe off the loop.
-func (c *Chain) ReadRun(firstHeight uint64, targetBytes int) (*Run, error) {
+// end of their epoch or the tip.
+func (s *Store) ReadRun(firstHeight uint64, targetBytes int) (*Run, error) {
 	run, totalBytes, certifiedCount := new(Run), 0, 0
 	for height := firstHeight; len(run.Blocks) < MaxRunBlocks; height++ {
-		record, block, err := c.readEncodedBlock(height)
-		if errors.Is(err, ErrUnavailable) && height > firstHeight {
+		record, block, err := s.ReadEncodedBlock(height)
+		if errors.Is(err, damage.ErrUnavailable) && height > firstHeight {
 			break
 		} else if err != nil {
 			return nil, err
@@ -102,10 +111,10 @@ func (c *Chain) ReadRun(firstHeight uint64, targetBytes int) (*Run, error) {
 			break
 		}
 		run.Blocks = append(run.Blocks, block)
-		if record.certificate != nil {
-			run.Last.Certified = protocol.CertifiedHeader{Header: record.header, Certificate: *record.certificate}
+		if record.Certificate != nil {
+			run.Last.Certified = protocol.CertifiedHeader{Header: record.Header, Certificate: *record.Certificate}
 			certifiedCount = len(run.Blocks)
-			if totalBytes >= targetBytes || record.header.IsClosing() {
+			if totalBytes >= targetBytes || record.Header.IsClosing() {
 				break
 			}
 		}
@@ -115,34 +124,34 @@ func (c *Chain) ReadRun(firstHeight uint64, targetBytes int) (*Run, error) {
 		return run, nil
 	}
 	var err error
-	run.Last, err = c.proveInEpoch(firstHeight + uint64(len(run.Blocks)) - 1)
+	run.Last, err = s.ProveInEpoch(firstHeight + uint64(len(run.Blocks)) - 1)
 	return run, err
 }
 
-// proveInEpoch proves the header at height under the newest certificate of its own epoch.
-func (c *Chain) proveInEpoch(height uint64) (protocol.HeaderProof, error) {
-	header, err := c.ReadHeader(height)
+// ProveInEpoch proves the header at height under the newest certificate of its own epoch.
+func (s *Store) ProveInEpoch(height uint64) (protocol.HeaderProof, error) {
+	header, err := s.ReadHeader(height)
 	if err != nil {
 		return protocol.HeaderProof{}, err
 	}
-	under := c.Tip()
+	under := s.Tip()
 	if under.Header.Epoch > header.Epoch {
-		change, err := c.ReadEpochChange(header.Epoch)
+		change, err := s.ReadEpochChange(header.Epoch)
 		if err != nil {
 			return protocol.HeaderProof{}, err
 		}
 		under = &change.Closing
 	}
-	return c.ProveHeader(height, under)
+	return s.ProveHeader(height, under)
 }
 
 // EstimateBytesFrom returns the approximate size of the blocks from height to the tip, or zero if the
-// block at height is not in the block log. It is safe off the loop.
-func (c *Chain) EstimateBytesFrom(height uint64) uint64 {
-	row, err := c.files.heightIndex.Get(height)
-	found := decodeLocation(row)
-	if err != nil || c.checkBlockStored(height) != nil || found.isBackfilled {
+// block at height is not in the block log.
+func (s *Store) EstimateBytesFrom(height uint64) uint64 {
+	row, err := s.HeightIndex.Get(height)
+	found := DecodeLocation(row)
+	if err != nil || s.checkBlockStored(height) != nil || found.IsBackfilled {
 		return 0
 	}
-	return c.files.blocks.GetEnd() - found.position
+	return s.BlockLog.GetEnd() - found.Position
 }
