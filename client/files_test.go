@@ -96,8 +96,8 @@ func TestDamagedCheckpointIsAnErrorAndNotAFreshStart(t *testing.T) {
 
 func TestWalletFileIsPrivateAndNeverReplaced(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "wallet.key")
-	require.NoError(t, client.CreateWalletFile(path, client.WalletKey{Address: sampleAddress, Key: sampleKey}))
-	require.ErrorIs(t, client.CreateWalletFile(path, client.WalletKey{Key: protocol.GeneratePrivateKey()}), os.ErrExist)
+	require.NoError(t, client.CreateUnencryptedWalletFile(path, client.WalletKey{Address: sampleAddress, Key: sampleKey}))
+	require.ErrorIs(t, client.CreateUnencryptedWalletFile(path, client.WalletKey{Key: protocol.GeneratePrivateKey()}), os.ErrExist)
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
 	for length := range len(data) - 1 {
@@ -160,4 +160,15 @@ func TestEvidenceSurvivesLaterSavesOfOtherProcesses(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, halted, loaded)
 	}
+}
+
+func TestCreateWalletFileEncryptsTheKey(t *testing.T) {
+	path, wallet := filepath.Join(t.TempDir(), "wallet.key"), client.WalletKey{Address: sampleAddress, Key: sampleKey}
+	require.ErrorContains(t, client.CreateWalletFile(path, wallet, ""), "passphrase is empty")
+	require.NoError(t, client.CreateWalletFile(path, wallet, "a long enough passphrase"))
+	_, err := client.LoadWalletFile(path)
+	require.ErrorContains(t, err, "is encrypted")
+	loaded, err := client.LoadEncryptedWalletFile(path, func() (string, error) { return "a long enough passphrase", nil })
+	require.NoError(t, err)
+	require.Equal(t, sampleKey.Seed(), loaded.Key.Seed())
 }

@@ -16,12 +16,20 @@ type WalletKey struct {
 	Key     *protocol.PrivateKey
 }
 
-// CreateWalletFile durably writes wallet to a new file of mode 0600. It never replaces a file.
-func CreateWalletFile(path string, wallet WalletKey) error {
+// CreateWalletFile durably writes wallet to a new file of mode 0600, encrypted with passphrase. It never replaces a file.
+func CreateWalletFile(path string, wallet WalletKey, passphrase string) error {
+	if passphrase == "" {
+		return errors.New("passphrase is empty; use CreateUnencryptedWalletFile to store the key in plaintext")
+	}
+	return walletfile.Create(path, walletfile.New(wallet.Address, wallet.Key), passphrase)
+}
+
+// CreateUnencryptedWalletFile is CreateWalletFile with the key in plaintext.
+func CreateUnencryptedWalletFile(path string, wallet WalletKey) error {
 	return walletfile.Create(path, walletfile.New(wallet.Address, wallet.Key), "")
 }
 
-// LoadWalletFile reads a file that CreateWalletFile wrote. It refuses one that other users can access.
+// LoadWalletFile reads an unencrypted wallet file. It refuses one that other users can access.
 // Its errors quote nothing from the file.
 func LoadWalletFile(path string) (WalletKey, error) {
 	return LoadEncryptedWalletFile(path, func() (string, error) { return "", errors.New("use LoadEncryptedWalletFile") })

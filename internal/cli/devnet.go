@@ -138,13 +138,14 @@ func writeDevnetKeys(network *devnet.Network) (err error) {
 		}
 	}
 	key, address := network.Spec.DeriveAccount(network.Spec.ShardCount)
-	recordFailure(client.CreateWalletFile(filepath.Join(network.Directory, devnetWalletFile), client.WalletKey{Address: address, Key: key}))
+	recordFailure(client.CreateUnencryptedWalletFile(filepath.Join(network.Directory, devnetWalletFile),
+		client.WalletKey{Address: address, Key: key}))
 	for index, key := range devnet.DeriveUnionKeys(network.Spec.Seed) {
 		recordFailure(keys.CreateFile(vfs.Default, filepath.Join(network.Directory, fmt.Sprintf("union-%d.key", index)), key))
 	}
 	for _, node := range network.ListNodes(devnet.RoleValidator) {
 		owner := client.WalletKey{Address: protocol.NewAddress(node.Shard, node.Keys.Owner.PublicKey()), Key: node.Keys.Owner}
-		recordFailure(client.CreateWalletFile(filepath.Join(node.Directory, "owner.key"), owner))
+		recordFailure(client.CreateUnencryptedWalletFile(filepath.Join(node.Directory, "owner.key"), owner))
 	}
 	return err
 }

@@ -60,7 +60,7 @@ func (s *terminal) buildCommand(arguments ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, cmp.Or(s.program, executable), arguments...)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.Dir = s.directory
-	command.Env = append(append(os.Environ(), programVariable+"=1", "SSH_AUTH_SOCK="), s.environment...)
+	command.Env = append(append(os.Environ(), programVariable+"=1", "SSH_AUTH_SOCK=", "NALORA_ENCRYPT=false"), s.environment...)
 	return command
 }
 

@@ -23,6 +23,7 @@ const (
 	minPassphraseLength    = 12
 	maxPassphraseFileBytes = 4096
 	passphraseFlag         = "passphrase-file"
+	encryptVariable        = "NALORA_ENCRYPT"
 )
 
 // passphraseFlags take a file, because other users can see a process's arguments, and its children inherit its environment.
@@ -50,22 +51,16 @@ func (f *walletFlags) loadSecretWallet(command *cobra.Command) (walletfile.Walle
 
 // addEncryptFlag adds --encrypt, and returns the function that creates the wallet file and prints its address.
 func (f *walletFlags) addEncryptFlag(command *cobra.Command) func(walletfile.Wallet) error {
-	shouldEncrypt := command.Flags().Bool("encrypt", false,
-		"encrypt the wallet file with a passphrase; --passphrase-file implies it (default: ask at a terminal)")
+	shouldEncrypt := command.Flags().Bool("encrypt", true, "encrypt the wallet file with a passphrase from the terminal or "+
+		"--passphrase-file; --encrypt=false or "+encryptVariable+"=false stores the key in plaintext")
 	return func(wallet walletfile.Wallet) (err error) {
-		var passphrase string
-		if wallet.Key != nil && f.passphrasePath == "" && !command.Flags().Changed("encrypt") && isInteractive(command) {
-			passphrase, err = promptSecret(command, "Passphrase for the wallet file, or Enter for none")
-			if err == nil && passphrase != "" {
-				err = confirmPassphrase(command, passphrase, true)
-			}
-			if err != nil {
-				return err
-			}
+		if !command.Flags().Changed("encrypt") && os.Getenv(encryptVariable) == "false" {
+			*shouldEncrypt = false
 		}
+		var passphrase string
 		if wallet.Key != nil && (*shouldEncrypt || f.passphrasePath != "") {
 			if passphrase, err = readNewPassphrase(command, passphraseFlag, f.passphrasePath); err != nil {
-				return err
+				return fmt.Errorf("%s was not created: %w. To store its key in plaintext, pass --encrypt=false", f.walletPath, err)
 			}
 		}
 		if err := walletfile.Create(f.walletPath, wallet, passphrase); err != nil {
@@ -103,20 +98,15 @@ func readNewPassphrase(command *cobra.Command, flagName, path string) (string, e
 	if err != nil {
 		return "", err
 	}
-	return passphrase, confirmPassphrase(command, passphrase, path == "")
-}
-
-// confirmPassphrase checks the length of a new passphrase, and asks for it again if isTyped.
-func confirmPassphrase(command *cobra.Command, passphrase string, isTyped bool) error {
 	if utf8.RuneCountInString(passphrase) < minPassphraseLength {
-		return fmt.Errorf("the new passphrase is too short, expected at least %d characters", minPassphraseLength)
+		return "", fmt.Errorf("the new passphrase is too short, expected at least %d characters", minPassphraseLength)
 	}
-	if isTyped {
+	if path == "" {
 		if repeated, err := promptSecret(command, "Repeat it"); err != nil || repeated != passphrase {
-			return cmp.Or(err, errors.New("the two passphrases differ"))
+			return "", cmp.Or(err, errors.New("the two passphrases differ"))
 		}
 	}
-	return nil
+	return passphrase, nil
 }
 
 // readPassphrase reads the file at path, which is the value of the flag flagName, or the terminal if path is empty.

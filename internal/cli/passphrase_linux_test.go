@@ -27,19 +27,26 @@ func openPseudoterminal(t *testing.T, input string) *os.File {
 	return device
 }
 
+// Standard output is captured, as in ADDRESS=$(nalora wallet new).
 func TestNewWalletAsksForAPassphraseAtATerminal(t *testing.T) {
 	const passphrase = "a long enough passphrase"
-	for input, isEncrypted := range map[string]bool{passphrase + "\n" + passphrase + "\n": true, "\n": false} {
-		user, device := newTerminal(t), openPseudoterminal(t, input)
-		command := user.buildCommand("wallet", "new", "--shard", "0", "--wallet", "new.key")
-		command.Stdin, command.Stdout, command.Stderr = device, device, device
-		require.NoError(t, command.Run())
-		needsPassphrase := false
-		_, err := walletfile.Load(user.joinPath("new.key"), func() (string, error) {
-			needsPassphrase = true
-			return passphrase, nil
-		})
-		require.NoError(t, err)
-		require.Equal(t, isEncrypted, needsPassphrase)
+	user := newTerminal(t)
+	user.environment = []string{"NALORA_ENCRYPT="}
+	createWallet := func(input string) error {
+		command, device := user.buildCommand("wallet", "new", "--shard", "0", "--wallet", "new.key"), openPseudoterminal(t, input)
+		command.Stdin, command.Stderr = device, device
+		return command.Run()
 	}
+	for _, input := range []string{"\n", passphrase + "\nanother long passphrase\n"} {
+		require.Error(t, createWallet(input))
+		require.NoFileExists(t, user.joinPath("new.key"))
+	}
+	require.NoError(t, createWallet(passphrase+"\n"+passphrase+"\n"))
+	needsPassphrase := false
+	_, err := walletfile.Load(user.joinPath("new.key"), func() (string, error) {
+		needsPassphrase = true
+		return passphrase, nil
+	})
+	require.NoError(t, err)
+	require.True(t, needsPassphrase)
 }

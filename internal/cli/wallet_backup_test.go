@@ -63,3 +63,22 @@ func TestBackupRestoresTheAccount(t *testing.T) {
 	requireRestored(alice, nextPhrase, "rotated.key", "--address", alice)
 	user.runCommand("wallet", "send", user.createWallet("bob.key", "0"), "1", "--wallet", "rotated.key")
 }
+
+func TestScriptStoresAKeyInPlaintextOnlyOnRequest(t *testing.T) {
+	user := newTerminal(t)
+	user.environment = []string{"NALORA_ENCRYPT="}
+	user.requireFailure("--encrypt=false", "wallet", "new", "--wallet", "new.key")
+	require.NoFileExists(t, user.joinPath("new.key"))
+
+	address := user.runJSON("wallet", "new", "--wallet", "plain.key", "--encrypt=false")["address"].(string)
+	restore := user.buildCommand("wallet", "restore", "--wallet", "new.key", "--address", address)
+	restore.Stdin = strings.NewReader(user.runCommand("wallet", "backup", "--wallet", "plain.key"))
+	output, err := restore.CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "--encrypt=false")
+	require.NoFileExists(t, user.joinPath("new.key"))
+
+	user.environment = []string{"NALORA_ENCRYPT=false"}
+	user.requireFailure("--passphrase-file", "wallet", "new", "--wallet", "new.key", "--encrypt")
+	require.NoFileExists(t, user.joinPath("new.key"))
+}

@@ -12,8 +12,9 @@ const [pageUrl, program, networkPath] = process.argv.slice(2);
 
 /** Runs `nalora wallet` with a wallet file in the devnet's directory. @type {(walletName: string, parameters: string[], input?: string) => any} */
 function runWalletCommand(walletName, parameters, input = "") {
+  const env = { ...process.env, NALORA_ENCRYPT: "false" };
   const flags = ["--json", "--network", networkPath, "--wallet", join(dirname(networkPath), walletName)];
-  return JSON.parse(execFileSync(program, ["wallet", ...parameters, ...flags], { input, encoding: "utf8", stdio: "pipe" }));
+  return JSON.parse(execFileSync(program, ["wallet", ...parameters, ...flags], { input, env, encoding: "utf8", stdio: "pipe" }));
 }
 
 /** @type {(page: Page, phrase: string, address?: string) => Promise<void>} */
