@@ -44,6 +44,11 @@ func (c GatewayServiceClient) GetAccount(ctx context.Context, request *GetAccoun
 	return callUnary[GetAccountResponse](ctx, c, "GetAccount", request)
 }
 
+// FindAccounts calls nalora.v1.GatewayService.FindAccounts.
+func (c GatewayServiceClient) FindAccounts(ctx context.Context, request *FindAccountsRequest) (*FindAccountsResponse, error) {
+	return callUnary[FindAccountsResponse](ctx, c, "FindAccounts", request)
+}
+
 // StreamEntries calls nalora.v1.GatewayService.StreamEntries.
 func (c GatewayServiceClient) StreamEntries(
 	ctx context.Context, request *StreamEntriesRequest,

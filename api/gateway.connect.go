@@ -57,6 +57,9 @@ const (
 	// GatewayServiceGetAccountProcedure is the fully-qualified name of the GatewayService's GetAccount
 	// RPC.
 	GatewayServiceGetAccountProcedure = "/nalora.v1.GatewayService/GetAccount"
+	// GatewayServiceFindAccountsProcedure is the fully-qualified name of the GatewayService's
+	// FindAccounts RPC.
+	GatewayServiceFindAccountsProcedure = "/nalora.v1.GatewayService/FindAccounts"
 	// GatewayServiceStreamEntriesProcedure is the fully-qualified name of the GatewayService's
 	// StreamEntries RPC.
 	GatewayServiceStreamEntriesProcedure = "/nalora.v1.GatewayService/StreamEntries"
@@ -97,6 +100,8 @@ type GatewayServiceClient interface {
 	ListPaymentKeys(context.Context, *ListPaymentKeysRequest) (*ListPaymentKeysResponse, error)
 	// GetAccount proves the state or the absence of an account under the newest certified header.
 	GetAccount(context.Context, *GetAccountRequest) (*GetAccountResponse, error)
+	// FindAccounts reports which addresses of this shard have an account. The response carries no proof.
+	FindAccounts(context.Context, *FindAccountsRequest) (*FindAccountsResponse, error)
 	// StreamEntries streams consecutive receipts of an account, as a statement or as a feed.
 	StreamEntries(context.Context, *StreamEntriesRequest) (*connect.ServerStreamForClient[StreamEntriesResponse], error)
 	// GetPeerCommittee proves which committee this shard's state records for another shard.
@@ -174,6 +179,13 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
+		findAccounts: connect.NewClient[FindAccountsRequest, FindAccountsResponse](
+			httpClient,
+			baseURL+GatewayServiceFindAccountsProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("FindAccounts")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 		streamEntries: connect.NewClient[StreamEntriesRequest, StreamEntriesResponse](
 			httpClient,
 			baseURL+GatewayServiceStreamEntriesProcedure,
@@ -220,6 +232,7 @@ type gatewayServiceClient struct {
 	getKeyReceipt    *connect.Client[GetKeyReceiptRequest, GetKeyReceiptResponse]
 	listPaymentKeys  *connect.Client[ListPaymentKeysRequest, ListPaymentKeysResponse]
 	getAccount       *connect.Client[GetAccountRequest, GetAccountResponse]
+	findAccounts     *connect.Client[FindAccountsRequest, FindAccountsResponse]
 	streamEntries    *connect.Client[StreamEntriesRequest, StreamEntriesResponse]
 	getPeerCommittee *connect.Client[GetPeerCommitteeRequest, GetPeerCommitteeResponse]
 	getTariff        *connect.Client[GetTariffRequest, GetTariffResponse]
@@ -291,6 +304,15 @@ func (c *gatewayServiceClient) GetAccount(ctx context.Context, req *GetAccountRe
 	return nil, err
 }
 
+// FindAccounts calls nalora.v1.GatewayService.FindAccounts.
+func (c *gatewayServiceClient) FindAccounts(ctx context.Context, req *FindAccountsRequest) (*FindAccountsResponse, error) {
+	response, err := c.findAccounts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StreamEntries calls nalora.v1.GatewayService.StreamEntries.
 func (c *gatewayServiceClient) StreamEntries(ctx context.Context, req *StreamEntriesRequest) (*connect.ServerStreamForClient[StreamEntriesResponse], error) {
 	return c.streamEntries.CallServerStream(ctx, connect.NewRequest(req))
@@ -351,6 +373,8 @@ type GatewayServiceHandler interface {
 	ListPaymentKeys(context.Context, *ListPaymentKeysRequest) (*ListPaymentKeysResponse, error)
 	// GetAccount proves the state or the absence of an account under the newest certified header.
 	GetAccount(context.Context, *GetAccountRequest) (*GetAccountResponse, error)
+	// FindAccounts reports which addresses of this shard have an account. The response carries no proof.
+	FindAccounts(context.Context, *FindAccountsRequest) (*FindAccountsResponse, error)
 	// StreamEntries streams consecutive receipts of an account, as a statement or as a feed.
 	StreamEntries(context.Context, *StreamEntriesRequest, *connect.ServerStream[StreamEntriesResponse]) error
 	// GetPeerCommittee proves which committee this shard's state records for another shard.
@@ -424,6 +448,13 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
+	gatewayServiceFindAccountsHandler := connect.NewUnaryHandlerSimple(
+		GatewayServiceFindAccountsProcedure,
+		svc.FindAccounts,
+		connect.WithSchema(gatewayServiceMethods.ByName("FindAccounts")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	gatewayServiceStreamEntriesHandler := connect.NewServerStreamHandlerSimple(
 		GatewayServiceStreamEntriesProcedure,
 		svc.StreamEntries,
@@ -475,6 +506,8 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceListPaymentKeysHandler.ServeHTTP(w, r)
 		case GatewayServiceGetAccountProcedure:
 			gatewayServiceGetAccountHandler.ServeHTTP(w, r)
+		case GatewayServiceFindAccountsProcedure:
+			gatewayServiceFindAccountsHandler.ServeHTTP(w, r)
 		case GatewayServiceStreamEntriesProcedure:
 			gatewayServiceStreamEntriesHandler.ServeHTTP(w, r)
 		case GatewayServiceGetPeerCommitteeProcedure:
@@ -524,6 +557,10 @@ func (UnimplementedGatewayServiceHandler) ListPaymentKeys(context.Context, *List
 
 func (UnimplementedGatewayServiceHandler) GetAccount(context.Context, *GetAccountRequest) (*GetAccountResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nalora.v1.GatewayService.GetAccount is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) FindAccounts(context.Context, *FindAccountsRequest) (*FindAccountsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("nalora.v1.GatewayService.FindAccounts is not implemented"))
 }
 
 func (UnimplementedGatewayServiceHandler) StreamEntries(context.Context, *StreamEntriesRequest, *connect.ServerStream[StreamEntriesResponse]) error {

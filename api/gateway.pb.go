@@ -1360,6 +1360,105 @@ func (x *ListPaymentKeysResponse) GetPaymentKeys() []byte {
 	return nil
 }
 
+type FindAccountsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 4,096 values of protocol.Address, of 22 bytes each, concatenated.
+	Addresses []byte `protobuf:"bytes,1,opt,name=addresses,proto3" json:"addresses,omitempty"`
+	// The gateway waits up to 2 s until it has reached this height.
+	MinHeight     uint64 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindAccountsRequest) Reset() {
+	*x = FindAccountsRequest{}
+	mi := &file_nalora_v1_gateway_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindAccountsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindAccountsRequest) ProtoMessage() {}
+
+func (x *FindAccountsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_nalora_v1_gateway_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindAccountsRequest.ProtoReflect.Descriptor instead.
+func (*FindAccountsRequest) Descriptor() ([]byte, []int) {
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *FindAccountsRequest) GetAddresses() []byte {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *FindAccountsRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
+	}
+	return 0
+}
+
+type FindAccountsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One byte for each address: 1 if it has an account, and otherwise 0.
+	Exists        []byte `protobuf:"bytes,1,opt,name=exists,proto3" json:"exists,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindAccountsResponse) Reset() {
+	*x = FindAccountsResponse{}
+	mi := &file_nalora_v1_gateway_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindAccountsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindAccountsResponse) ProtoMessage() {}
+
+func (x *FindAccountsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_nalora_v1_gateway_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindAccountsResponse.ProtoReflect.Descriptor instead.
+func (*FindAccountsResponse) Descriptor() ([]byte, []int) {
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *FindAccountsResponse) GetExists() []byte {
+	if x != nil {
+		return x.Exists
+	}
+	return nil
+}
+
 type GetAccountRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// protocol.ReadToken, which names the account.
@@ -1374,7 +1473,7 @@ type GetAccountRequest struct {
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[19]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1485,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[19]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1498,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetAccountRequest) GetToken() []byte {
@@ -1439,7 +1538,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[20]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1550,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[20]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1563,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetAccountResponse) GetAccountView() []byte {
@@ -1540,7 +1639,7 @@ type StreamEntriesRequest struct {
 
 func (x *StreamEntriesRequest) Reset() {
 	*x = StreamEntriesRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[21]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1651,7 @@ func (x *StreamEntriesRequest) String() string {
 func (*StreamEntriesRequest) ProtoMessage() {}
 
 func (x *StreamEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[21]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1664,7 @@ func (x *StreamEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEntriesRequest.ProtoReflect.Descriptor instead.
 func (*StreamEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StreamEntriesRequest) GetToken() []byte {
@@ -1636,7 +1735,7 @@ type StreamEntriesResponse struct {
 
 func (x *StreamEntriesResponse) Reset() {
 	*x = StreamEntriesResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[22]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1747,7 @@ func (x *StreamEntriesResponse) String() string {
 func (*StreamEntriesResponse) ProtoMessage() {}
 
 func (x *StreamEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[22]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1760,7 @@ func (x *StreamEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEntriesResponse.ProtoReflect.Descriptor instead.
 func (*StreamEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StreamEntriesResponse) GetReceipts() [][]byte {
@@ -1701,7 +1800,7 @@ type GetPeerCommitteeRequest struct {
 
 func (x *GetPeerCommitteeRequest) Reset() {
 	*x = GetPeerCommitteeRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[23]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1812,7 @@ func (x *GetPeerCommitteeRequest) String() string {
 func (*GetPeerCommitteeRequest) ProtoMessage() {}
 
 func (x *GetPeerCommitteeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[23]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1825,7 @@ func (x *GetPeerCommitteeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPeerCommitteeRequest.ProtoReflect.Descriptor instead.
 func (*GetPeerCommitteeRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetPeerCommitteeRequest) GetPeerShard() uint32 {
@@ -1746,7 +1845,7 @@ type GetPeerCommitteeResponse struct {
 
 func (x *GetPeerCommitteeResponse) Reset() {
 	*x = GetPeerCommitteeResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[24]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1857,7 @@ func (x *GetPeerCommitteeResponse) String() string {
 func (*GetPeerCommitteeResponse) ProtoMessage() {}
 
 func (x *GetPeerCommitteeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[24]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1870,7 @@ func (x *GetPeerCommitteeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPeerCommitteeResponse.ProtoReflect.Descriptor instead.
 func (*GetPeerCommitteeResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetPeerCommitteeResponse) GetPeerCommitteeProof() []byte {
@@ -1794,7 +1893,7 @@ type Currency struct {
 
 func (x *Currency) Reset() {
 	*x = Currency{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[25]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1905,7 @@ func (x *Currency) String() string {
 func (*Currency) ProtoMessage() {}
 
 func (x *Currency) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[25]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1918,7 @@ func (x *Currency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Currency.ProtoReflect.Descriptor instead.
 func (*Currency) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Currency) GetCode() string {
@@ -1844,7 +1943,7 @@ type GetTariffRequest struct {
 
 func (x *GetTariffRequest) Reset() {
 	*x = GetTariffRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[26]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1955,7 @@ func (x *GetTariffRequest) String() string {
 func (*GetTariffRequest) ProtoMessage() {}
 
 func (x *GetTariffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[26]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1968,7 @@ func (x *GetTariffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTariffRequest.ProtoReflect.Descriptor instead.
 func (*GetTariffRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 type GetTariffResponse struct {
@@ -1884,7 +1983,7 @@ type GetTariffResponse struct {
 
 func (x *GetTariffResponse) Reset() {
 	*x = GetTariffResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[27]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +1995,7 @@ func (x *GetTariffResponse) String() string {
 func (*GetTariffResponse) ProtoMessage() {}
 
 func (x *GetTariffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[27]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2008,7 @@ func (x *GetTariffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTariffResponse.ProtoReflect.Descriptor instead.
 func (*GetTariffResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetTariffResponse) GetTariffProof() []byte {
@@ -1948,7 +2047,7 @@ type ChannelSummary struct {
 
 func (x *ChannelSummary) Reset() {
 	*x = ChannelSummary{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[28]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2059,7 @@ func (x *ChannelSummary) String() string {
 func (*ChannelSummary) ProtoMessage() {}
 
 func (x *ChannelSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[28]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2072,7 @@ func (x *ChannelSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelSummary.ProtoReflect.Descriptor instead.
 func (*ChannelSummary) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChannelSummary) GetPeerShard() uint32 {
@@ -2020,7 +2119,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[29]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2131,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[29]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2144,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetStatusRequest) GetIncludeMembers() bool {
@@ -2095,7 +2194,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[30]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2206,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[30]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2219,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetStatusResponse) GetNetworkId() string {
@@ -2284,7 +2383,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[31]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2296,7 +2395,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[31]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2309,7 +2408,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Condition) GetCode() string {
@@ -2362,7 +2461,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[32]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2473,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[32]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2486,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MemberStatus) GetNodeKey() string {
@@ -2463,7 +2562,7 @@ type WatchHeadersRequest struct {
 
 func (x *WatchHeadersRequest) Reset() {
 	*x = WatchHeadersRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[33]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2574,7 @@ func (x *WatchHeadersRequest) String() string {
 func (*WatchHeadersRequest) ProtoMessage() {}
 
 func (x *WatchHeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[33]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2587,7 @@ func (x *WatchHeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchHeadersRequest.ProtoReflect.Descriptor instead.
 func (*WatchHeadersRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WatchHeadersRequest) GetAfterHeight() uint64 {
@@ -2508,7 +2607,7 @@ type WatchHeadersResponse struct {
 
 func (x *WatchHeadersResponse) Reset() {
 	*x = WatchHeadersResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[34]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2619,7 @@ func (x *WatchHeadersResponse) String() string {
 func (*WatchHeadersResponse) ProtoMessage() {}
 
 func (x *WatchHeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[34]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2632,7 @@ func (x *WatchHeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchHeadersResponse.ProtoReflect.Descriptor instead.
 func (*WatchHeadersResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WatchHeadersResponse) GetHeaders() []*HeaderArrival {
@@ -2561,7 +2660,7 @@ type HeaderArrival struct {
 
 func (x *HeaderArrival) Reset() {
 	*x = HeaderArrival{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[35]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2672,7 @@ func (x *HeaderArrival) String() string {
 func (*HeaderArrival) ProtoMessage() {}
 
 func (x *HeaderArrival) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[35]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2685,7 @@ func (x *HeaderArrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeaderArrival.ProtoReflect.Descriptor instead.
 func (*HeaderArrival) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HeaderArrival) GetCertifiedHeader() []byte {
@@ -2716,7 +2815,13 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"min_height\x18\x04 \x01(\x04R\tminHeight\x12(\n" +
 	"\x10allow_short_page\x18\x05 \x01(\bR\x0eallowShortPage\"<\n" +
 	"\x17ListPaymentKeysResponse\x12!\n" +
-	"\fpayment_keys\x18\x01 \x01(\fR\vpaymentKeys\"u\n" +
+	"\fpayment_keys\x18\x01 \x01(\fR\vpaymentKeys\"R\n" +
+	"\x13FindAccountsRequest\x12\x1c\n" +
+	"\taddresses\x18\x01 \x01(\fR\taddresses\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\x02 \x01(\x04R\tminHeight\".\n" +
+	"\x14FindAccountsResponse\x12\x16\n" +
+	"\x06exists\x18\x01 \x01(\fR\x06exists\"u\n" +
 	"\x11GetAccountRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12+\n" +
 	"\x11checkpoint_height\x18\x02 \x01(\x04R\x10checkpointHeight\x12\x1d\n" +
@@ -2857,7 +2962,7 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\x1cREFUSAL_CODE_FEE_ABOVE_LIMIT\x10\x19\x12\x17\n" +
 	"\x13REFUSAL_CODE_FROZEN\x10\x1a\x12\x1c\n" +
 	"\x18REFUSAL_CODE_DAILY_LIMIT\x10\x1b\x12 \n" +
-	"\x1cREFUSAL_CODE_ARCHIVE_SKIPPED\x10\x1c2\xcd\b\n" +
+	"\x1cREFUSAL_CODE_ARCHIVE_SKIPPED\x10\x1c2\xa3\t\n" +
 	"\x0eGatewayService\x12?\n" +
 	"\x06Submit\x12\x18.nalora.v1.SubmitRequest\x1a\x19.nalora.v1.SubmitResponse0\x01\x12K\n" +
 	"\tSubmitOne\x12\x1b.nalora.v1.SubmitOneRequest\x1a\x1c.nalora.v1.SubmitOneResponse\"\x03\x90\x02\x02\x12Q\n" +
@@ -2869,6 +2974,7 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\x0fListPaymentKeys\x12!.nalora.v1.ListPaymentKeysRequest\x1a\".nalora.v1.ListPaymentKeysResponse\"\x03\x90\x02\x02\x12N\n" +
 	"\n" +
 	"GetAccount\x12\x1c.nalora.v1.GetAccountRequest\x1a\x1d.nalora.v1.GetAccountResponse\"\x03\x90\x02\x02\x12T\n" +
+	"\fFindAccounts\x12\x1e.nalora.v1.FindAccountsRequest\x1a\x1f.nalora.v1.FindAccountsResponse\"\x03\x90\x02\x02\x12T\n" +
 	"\rStreamEntries\x12\x1f.nalora.v1.StreamEntriesRequest\x1a .nalora.v1.StreamEntriesResponse0\x01\x12`\n" +
 	"\x10GetPeerCommittee\x12\".nalora.v1.GetPeerCommitteeRequest\x1a#.nalora.v1.GetPeerCommitteeResponse\"\x03\x90\x02\x01\x12K\n" +
 	"\tGetTariff\x12\x1b.nalora.v1.GetTariffRequest\x1a\x1c.nalora.v1.GetTariffResponse\"\x03\x90\x02\x01\x12K\n" +
@@ -2888,7 +2994,7 @@ func file_nalora_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_nalora_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_nalora_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_nalora_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_nalora_v1_gateway_proto_goTypes = []any{
 	(RefusalCode)(0),                 // 0: nalora.v1.RefusalCode
 	(*Refusal)(nil),                  // 1: nalora.v1.Refusal
@@ -2910,23 +3016,25 @@ var file_nalora_v1_gateway_proto_goTypes = []any{
 	(*GetKeyReceiptResponse)(nil),    // 17: nalora.v1.GetKeyReceiptResponse
 	(*ListPaymentKeysRequest)(nil),   // 18: nalora.v1.ListPaymentKeysRequest
 	(*ListPaymentKeysResponse)(nil),  // 19: nalora.v1.ListPaymentKeysResponse
-	(*GetAccountRequest)(nil),        // 20: nalora.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),       // 21: nalora.v1.GetAccountResponse
-	(*StreamEntriesRequest)(nil),     // 22: nalora.v1.StreamEntriesRequest
-	(*StreamEntriesResponse)(nil),    // 23: nalora.v1.StreamEntriesResponse
-	(*GetPeerCommitteeRequest)(nil),  // 24: nalora.v1.GetPeerCommitteeRequest
-	(*GetPeerCommitteeResponse)(nil), // 25: nalora.v1.GetPeerCommitteeResponse
-	(*Currency)(nil),                 // 26: nalora.v1.Currency
-	(*GetTariffRequest)(nil),         // 27: nalora.v1.GetTariffRequest
-	(*GetTariffResponse)(nil),        // 28: nalora.v1.GetTariffResponse
-	(*ChannelSummary)(nil),           // 29: nalora.v1.ChannelSummary
-	(*GetStatusRequest)(nil),         // 30: nalora.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 31: nalora.v1.GetStatusResponse
-	(*Condition)(nil),                // 32: nalora.v1.Condition
-	(*MemberStatus)(nil),             // 33: nalora.v1.MemberStatus
-	(*WatchHeadersRequest)(nil),      // 34: nalora.v1.WatchHeadersRequest
-	(*WatchHeadersResponse)(nil),     // 35: nalora.v1.WatchHeadersResponse
-	(*HeaderArrival)(nil),            // 36: nalora.v1.HeaderArrival
+	(*FindAccountsRequest)(nil),      // 20: nalora.v1.FindAccountsRequest
+	(*FindAccountsResponse)(nil),     // 21: nalora.v1.FindAccountsResponse
+	(*GetAccountRequest)(nil),        // 22: nalora.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),       // 23: nalora.v1.GetAccountResponse
+	(*StreamEntriesRequest)(nil),     // 24: nalora.v1.StreamEntriesRequest
+	(*StreamEntriesResponse)(nil),    // 25: nalora.v1.StreamEntriesResponse
+	(*GetPeerCommitteeRequest)(nil),  // 26: nalora.v1.GetPeerCommitteeRequest
+	(*GetPeerCommitteeResponse)(nil), // 27: nalora.v1.GetPeerCommitteeResponse
+	(*Currency)(nil),                 // 28: nalora.v1.Currency
+	(*GetTariffRequest)(nil),         // 29: nalora.v1.GetTariffRequest
+	(*GetTariffResponse)(nil),        // 30: nalora.v1.GetTariffResponse
+	(*ChannelSummary)(nil),           // 31: nalora.v1.ChannelSummary
+	(*GetStatusRequest)(nil),         // 32: nalora.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 33: nalora.v1.GetStatusResponse
+	(*Condition)(nil),                // 34: nalora.v1.Condition
+	(*MemberStatus)(nil),             // 35: nalora.v1.MemberStatus
+	(*WatchHeadersRequest)(nil),      // 36: nalora.v1.WatchHeadersRequest
+	(*WatchHeadersResponse)(nil),     // 37: nalora.v1.WatchHeadersResponse
+	(*HeaderArrival)(nil),            // 38: nalora.v1.HeaderArrival
 }
 var file_nalora_v1_gateway_proto_depIdxs = []int32{
 	0,  // 0: nalora.v1.Refusal.code:type_name -> nalora.v1.RefusalCode
@@ -2940,16 +3048,16 @@ var file_nalora_v1_gateway_proto_depIdxs = []int32{
 	4,  // 8: nalora.v1.GetNonceReceiptResponse.receipt:type_name -> nalora.v1.ReceiptSummary
 	4,  // 9: nalora.v1.GetKeyReceiptResponse.receipt:type_name -> nalora.v1.ReceiptSummary
 	3,  // 10: nalora.v1.GetAccountResponse.header:type_name -> nalora.v1.HeaderSummary
-	26, // 11: nalora.v1.GetTariffResponse.currency:type_name -> nalora.v1.Currency
+	28, // 11: nalora.v1.GetTariffResponse.currency:type_name -> nalora.v1.Currency
 	3,  // 12: nalora.v1.GetStatusResponse.header:type_name -> nalora.v1.HeaderSummary
-	29, // 13: nalora.v1.GetStatusResponse.channels:type_name -> nalora.v1.ChannelSummary
-	26, // 14: nalora.v1.GetStatusResponse.currency:type_name -> nalora.v1.Currency
-	32, // 15: nalora.v1.GetStatusResponse.conditions:type_name -> nalora.v1.Condition
-	33, // 16: nalora.v1.GetStatusResponse.members:type_name -> nalora.v1.MemberStatus
-	32, // 17: nalora.v1.MemberStatus.conditions:type_name -> nalora.v1.Condition
-	36, // 18: nalora.v1.WatchHeadersResponse.headers:type_name -> nalora.v1.HeaderArrival
+	31, // 13: nalora.v1.GetStatusResponse.channels:type_name -> nalora.v1.ChannelSummary
+	28, // 14: nalora.v1.GetStatusResponse.currency:type_name -> nalora.v1.Currency
+	34, // 15: nalora.v1.GetStatusResponse.conditions:type_name -> nalora.v1.Condition
+	35, // 16: nalora.v1.GetStatusResponse.members:type_name -> nalora.v1.MemberStatus
+	34, // 17: nalora.v1.MemberStatus.conditions:type_name -> nalora.v1.Condition
+	38, // 18: nalora.v1.WatchHeadersResponse.headers:type_name -> nalora.v1.HeaderArrival
 	3,  // 19: nalora.v1.HeaderArrival.header:type_name -> nalora.v1.HeaderSummary
-	29, // 20: nalora.v1.HeaderArrival.channels:type_name -> nalora.v1.ChannelSummary
+	31, // 20: nalora.v1.HeaderArrival.channels:type_name -> nalora.v1.ChannelSummary
 	5,  // 21: nalora.v1.GatewayService.Submit:input_type -> nalora.v1.SubmitRequest
 	7,  // 22: nalora.v1.GatewayService.SubmitOne:input_type -> nalora.v1.SubmitOneRequest
 	10, // 23: nalora.v1.GatewayService.WatchCredits:input_type -> nalora.v1.WatchCreditsRequest
@@ -2957,27 +3065,29 @@ var file_nalora_v1_gateway_proto_depIdxs = []int32{
 	14, // 25: nalora.v1.GatewayService.GetNonceReceipt:input_type -> nalora.v1.GetNonceReceiptRequest
 	16, // 26: nalora.v1.GatewayService.GetKeyReceipt:input_type -> nalora.v1.GetKeyReceiptRequest
 	18, // 27: nalora.v1.GatewayService.ListPaymentKeys:input_type -> nalora.v1.ListPaymentKeysRequest
-	20, // 28: nalora.v1.GatewayService.GetAccount:input_type -> nalora.v1.GetAccountRequest
-	22, // 29: nalora.v1.GatewayService.StreamEntries:input_type -> nalora.v1.StreamEntriesRequest
-	24, // 30: nalora.v1.GatewayService.GetPeerCommittee:input_type -> nalora.v1.GetPeerCommitteeRequest
-	27, // 31: nalora.v1.GatewayService.GetTariff:input_type -> nalora.v1.GetTariffRequest
-	30, // 32: nalora.v1.GatewayService.GetStatus:input_type -> nalora.v1.GetStatusRequest
-	34, // 33: nalora.v1.GatewayService.WatchHeaders:input_type -> nalora.v1.WatchHeadersRequest
-	6,  // 34: nalora.v1.GatewayService.Submit:output_type -> nalora.v1.SubmitResponse
-	8,  // 35: nalora.v1.GatewayService.SubmitOne:output_type -> nalora.v1.SubmitOneResponse
-	11, // 36: nalora.v1.GatewayService.WatchCredits:output_type -> nalora.v1.WatchCreditsResponse
-	13, // 37: nalora.v1.GatewayService.GetReceipt:output_type -> nalora.v1.GetReceiptResponse
-	15, // 38: nalora.v1.GatewayService.GetNonceReceipt:output_type -> nalora.v1.GetNonceReceiptResponse
-	17, // 39: nalora.v1.GatewayService.GetKeyReceipt:output_type -> nalora.v1.GetKeyReceiptResponse
-	19, // 40: nalora.v1.GatewayService.ListPaymentKeys:output_type -> nalora.v1.ListPaymentKeysResponse
-	21, // 41: nalora.v1.GatewayService.GetAccount:output_type -> nalora.v1.GetAccountResponse
-	23, // 42: nalora.v1.GatewayService.StreamEntries:output_type -> nalora.v1.StreamEntriesResponse
-	25, // 43: nalora.v1.GatewayService.GetPeerCommittee:output_type -> nalora.v1.GetPeerCommitteeResponse
-	28, // 44: nalora.v1.GatewayService.GetTariff:output_type -> nalora.v1.GetTariffResponse
-	31, // 45: nalora.v1.GatewayService.GetStatus:output_type -> nalora.v1.GetStatusResponse
-	35, // 46: nalora.v1.GatewayService.WatchHeaders:output_type -> nalora.v1.WatchHeadersResponse
-	34, // [34:47] is the sub-list for method output_type
-	21, // [21:34] is the sub-list for method input_type
+	22, // 28: nalora.v1.GatewayService.GetAccount:input_type -> nalora.v1.GetAccountRequest
+	20, // 29: nalora.v1.GatewayService.FindAccounts:input_type -> nalora.v1.FindAccountsRequest
+	24, // 30: nalora.v1.GatewayService.StreamEntries:input_type -> nalora.v1.StreamEntriesRequest
+	26, // 31: nalora.v1.GatewayService.GetPeerCommittee:input_type -> nalora.v1.GetPeerCommitteeRequest
+	29, // 32: nalora.v1.GatewayService.GetTariff:input_type -> nalora.v1.GetTariffRequest
+	32, // 33: nalora.v1.GatewayService.GetStatus:input_type -> nalora.v1.GetStatusRequest
+	36, // 34: nalora.v1.GatewayService.WatchHeaders:input_type -> nalora.v1.WatchHeadersRequest
+	6,  // 35: nalora.v1.GatewayService.Submit:output_type -> nalora.v1.SubmitResponse
+	8,  // 36: nalora.v1.GatewayService.SubmitOne:output_type -> nalora.v1.SubmitOneResponse
+	11, // 37: nalora.v1.GatewayService.WatchCredits:output_type -> nalora.v1.WatchCreditsResponse
+	13, // 38: nalora.v1.GatewayService.GetReceipt:output_type -> nalora.v1.GetReceiptResponse
+	15, // 39: nalora.v1.GatewayService.GetNonceReceipt:output_type -> nalora.v1.GetNonceReceiptResponse
+	17, // 40: nalora.v1.GatewayService.GetKeyReceipt:output_type -> nalora.v1.GetKeyReceiptResponse
+	19, // 41: nalora.v1.GatewayService.ListPaymentKeys:output_type -> nalora.v1.ListPaymentKeysResponse
+	23, // 42: nalora.v1.GatewayService.GetAccount:output_type -> nalora.v1.GetAccountResponse
+	21, // 43: nalora.v1.GatewayService.FindAccounts:output_type -> nalora.v1.FindAccountsResponse
+	25, // 44: nalora.v1.GatewayService.StreamEntries:output_type -> nalora.v1.StreamEntriesResponse
+	27, // 45: nalora.v1.GatewayService.GetPeerCommittee:output_type -> nalora.v1.GetPeerCommitteeResponse
+	30, // 46: nalora.v1.GatewayService.GetTariff:output_type -> nalora.v1.GetTariffResponse
+	33, // 47: nalora.v1.GatewayService.GetStatus:output_type -> nalora.v1.GetStatusResponse
+	37, // 48: nalora.v1.GatewayService.WatchHeaders:output_type -> nalora.v1.WatchHeadersResponse
+	35, // [35:49] is the sub-list for method output_type
+	21, // [21:35] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
 	21, // [21:21] is the sub-list for extension extendee
 	0,  // [0:21] is the sub-list for field type_name
@@ -2994,7 +3104,7 @@ func file_nalora_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nalora_v1_gateway_proto_rawDesc), len(file_nalora_v1_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

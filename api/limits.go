@@ -4,7 +4,7 @@ import "time"
 
 // Limits of one request.
 const (
-	MaxRequestElements = 4096    // Transactions in Submit, and credits in WatchCredits.
+	MaxRequestElements = 4096    // Transactions in Submit, credits in WatchCredits, and addresses in FindAccounts.
 	MaxRequestBytes    = 2 << 20 // Of one encoded request message.
 	MaxPageKeys        = 1 << 16 // Payment keys in one ListPaymentKeys.
 )

@@ -147,6 +147,8 @@ type walletRun struct {
 	*openedWallet
 	command   *cobra.Command
 	arguments []string
+	// startTimeout starts another --timeout, for the work that follows a prompt.
+	startTimeout func() (context.Context, context.CancelFunc)
 }
 
 // setWalletAction makes command open the wallet and call runAction within --timeout.
@@ -160,7 +162,7 @@ func (f *walletFlags) setWalletAction(command *cobra.Command, runAction func(con
 		defer wallet.client.Close()
 		ctx, cancel := startTimeout()
 		defer cancel()
-		return runAction(ctx, walletRun{openedWallet: wallet, command: command, arguments: arguments})
+		return runAction(ctx, walletRun{openedWallet: wallet, command: command, arguments: arguments, startTimeout: startTimeout})
 	}
 	return command
 }

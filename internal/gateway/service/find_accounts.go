@@ -1,0 +1,53 @@
+package service
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	addressBytes = 22
+	// addressesPerCall bounds the time for which a request of FindAccounts occupies the event loop at once.
+	addressesPerCall = 256
+)
+
+// FindAccounts implements api.GatewayServiceHandler.
+func (s *Service) FindAccounts(ctx context.Context, request *api.FindAccountsRequest) (*api.FindAccountsResponse, error) {
+	data := request.GetAddresses()
+	if len(data) == 0 || len(data)%addressBytes != 0 || len(data) > api.MaxRequestElements*addressBytes {
+		return nil, fmt.Errorf("%w: addresses has %d bytes, expected 1 to %d addresses of %d bytes",
+			errMalformed, len(data), api.MaxRequestElements, addressBytes)
+	}
+	addresses := make([]protocol.Address, len(data)/addressBytes)
+	for index := range addresses {
+		if err := codec.Decode(data[index*addressBytes:][:addressBytes], &addresses[index]); err != nil {
+			return nil, fmt.Errorf("%w: address %d: %w", errMalformed, index, err)
+		}
+		if err := s.checkShard(addresses[index].Shard); err != nil {
+			return nil, err
+		}
+	}
+	if s.waitForView(ctx, func(view *follower.View) bool { return view.Tip.Header.Height >= request.GetMinHeight() }) == nil {
+		return nil, fmt.Errorf("%w: the request needs height %d", errNotCaughtUp, request.GetMinHeight())
+	}
+	queue, response := s.readQueue, &api.FindAccountsResponse{}
+	if len(addresses) > addressesPerCall {
+		queue = s.historyQueue
+	}
+	for chunk := range slices.Chunk(addresses, addressesPerCall) {
+		if err := queue.runWork(ctx, func() error {
+			exists, err := s.config.Follower.FindAccounts(ctx, chunk)
+			response.Exists = append(response.Exists, exists...)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
+}
