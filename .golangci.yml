@@ -96,6 +96,13 @@ linters:
           deny:
             - {pkg: github.com/nalora/nalora/internal/core/peer, desc: the ledger knows nothing of networks}
             - {pkg: github.com/nalora/nalora/internal/core/consensus, desc: the ledger knows nothing of networks}
+        ledger-parts:
+          files: ["**/*.go", "!**/internal/core/ledger/**"]
+          deny:
+            - {pkg: github.com/nalora/nalora/internal/core/ledger/accounts, desc: use package ledger}
+            - {pkg: github.com/nalora/nalora/internal/core/ledger/execution, desc: use package ledger}
+            - {pkg: github.com/nalora/nalora/internal/core/ledger/recentkeys, desc: use package ledger}
+            - {pkg: github.com/nalora/nalora/internal/core/ledger/recordstore, desc: use package ledger}
     forbidigo:
       analyze-types: true
       forbid:

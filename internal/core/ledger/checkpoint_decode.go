@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 
+	"github.com/nalora/nalora/internal/core/ledger/accounts"
 	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -34,7 +35,7 @@ func (d *checkpointDecoder) setNewestManifest(newest *manifest) {
 	previous := d.keySegments
 	d.newest, d.keySegments = newest, map[protocol.Hash][]byte{}
 	for _, segment := range newest.keyQueue {
-		d.keySegments[segment.hash] = previous[segment.hash]
+		d.keySegments[segment.Hash] = previous[segment.Hash]
 	}
 }
 
@@ -46,14 +47,14 @@ func (d *checkpointDecoder) addKeySegment(record []byte) {
 }
 
 // buildState verifies the newest manifest, its recent keys and the result of buildAccounts against the header.
-func (d *checkpointDecoder) buildState(coreCount int, buildAccounts func() (*accountTable, error)) (*State, error) {
-	if err := d.newest.version.verifyVersion(len(d.genesis.Shards)); err != nil {
+func (d *checkpointDecoder) buildState(coreCount int, buildAccounts func() (*accounts.Table, error)) (*State, error) {
+	if err := d.newest.version.VerifyVersion(len(d.genesis.Shards)); err != nil {
 		return nil, d.wrapError(err)
 	}
 	var state *State
-	var accounts *accountTable
+	var table *accounts.Table
 	var keysErr, accountsErr error
-	parallel.Run(coreCount, func() { accounts, accountsErr = buildAccounts() }, func() {
+	parallel.Run(coreCount, func() { table, accountsErr = buildAccounts() }, func() {
 		if keysErr = d.decodeKeySegments(); keysErr == nil {
 			state = d.newest.newState(d.genesis, nil)
 		}
@@ -61,17 +62,17 @@ func (d *checkpointDecoder) buildState(coreCount int, buildAccounts func() (*acc
 	if err := cmp.Or(keysErr, accountsErr); err != nil {
 		return nil, err
 	}
-	if tree := accounts.computeTree(); tree != d.header.Accounts {
+	if tree := table.ComputeTree(); tree != d.header.Accounts {
 		return nil, d.wrapError(fmt.Errorf("its accounts have the root %s, expected %s", tree.Root, d.header.Accounts.Root))
 	}
-	state.accounts = accounts
+	state.accounts = table
 	return state, nil
 }
 
 func (d *checkpointDecoder) decodeKeySegments() error {
 	for index := range d.newest.keyQueue {
 		segment := &d.newest.keyQueue[index]
-		if err := codec.Decode(d.keySegments[segment.hash], segment); err != nil {
+		if err := codec.Decode(d.keySegments[segment.Hash], segment); err != nil {
 			return d.wrapError(fmt.Errorf("segment %d of the recent keys: %w", index, err))
 		}
 	}

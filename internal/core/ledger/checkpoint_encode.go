@@ -5,26 +5,13 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/nalora/nalora/internal/core/ledger/accounts"
+	"github.com/nalora/nalora/internal/core/ledger/addressorder"
+	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
 	"github.com/nalora/nalora/internal/core/ledger/paged"
+	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
+	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol/codec"
-)
-
-// A checkpoint is a list of records. A plain one is the manifest and the chunks of a Snapshot. An indexed one is a snapshot
-// followed by any number of increments, and each of these parts consists of:
-//
-//   - a manifest, which in an increment names no account chunks;
-//   - the account chunks and the sorted address order, or in an increment the modified accounts. A downloaded
-//     snapshot also has sorted runs between its chunks, which nothing reads once it is complete;
-//   - a summary: the new segments of recent keys, the locations of the order's blocks or in an increment the prefixes
-//     of the created accounts, and a pageEntry for each extent;
-//   - a footer with the position of the summary.
-var (
-	tagModifiedRecords = codec.Tag{Domain: "LI", Version: 1}
-	tagOrderEntries    = codec.Tag{Domain: "LO", Version: 1}
-	tagOrderBlocks     = codec.Tag{Domain: "LX", Version: 1}
-	tagPrefixes        = codec.Tag{Domain: "LY", Version: 1}
-	tagPageEntries     = codec.Tag{Domain: "LG", Version: 1}
-	tagFooter          = codec.Tag{Domain: "LZ", Version: 1}
 )
 
 // summaryRecordLength is the number of page entries or prefixes in one record.
@@ -41,13 +28,13 @@ type CheckpointEncoder struct {
 	isIndexed   bool
 	nextChunk   int
 	nextIndex   int // The first modified record that has not been encoded, or the snapshot's size.
-	keySegments keyQueue
-	entries     paged.Array[pageEntry]
+	keySegments recentkeys.Queue
+	entries     paged.Array[accounts.PageEntry]
 	nextEntry   int
 
-	runs           []frozenRun
-	order          *storedRun // The merged runs below nextOrderEntry.
-	nextOrderEntry orderEntry
+	runs           []addressorder.FrozenRun
+	order          *addressorder.StoredRun // The merged runs below nextOrderEntry.
+	nextOrderEntry addressorder.Entry
 	previousSize   int // Of the state that an increment advances.
 	prefixes       prefixList
 }
@@ -72,8 +59,8 @@ func (s *State) EncodeSnapshot() *CheckpointEncoder {
 
 // EncodeIndexedSnapshot returns the records that start an indexed checkpoint at Committed, which must support increments.
 func (s *State) EncodeIndexedSnapshot() *CheckpointEncoder {
-	e := &CheckpointEncoder{snapshot: s.Snapshot(), keySegments: s.committedKeys, isIndexed: true, order: new(storedRun)}
-	e.runs = s.accounts.freezeOrder(e.snapshot.size)
+	e := &CheckpointEncoder{snapshot: s.Snapshot(), keySegments: s.committedKeys, isIndexed: true, order: new(addressorder.StoredRun)}
+	e.runs = s.accounts.FreezeOrder(e.snapshot.size)
 	e.stages = append(e.stages, encodeOnce(e.snapshot.EncodeManifest), e.encodeChunk, e.encodeOrderEntries)
 	e.addSummaryStages(encodeOnce(func() []byte { return codec.Encode(e.order) }))
 	return e
@@ -81,10 +68,10 @@ func (s *State) EncodeIndexedSnapshot() *CheckpointEncoder {
 
 // EncodeIncrement returns the records that advance an indexed checkpoint from the version at which changes started to Committed.
 func (s *State) EncodeIncrement(changes *ChangeSet) *CheckpointEncoder {
-	e := &CheckpointEncoder{snapshot: s.takeSnapshot(slices.Clone(changes.modified)), isIndexed: true, previousSize: changes.initialSize}
-	e.nextIndex = e.snapshot.selected.findNextIndex(0, e.snapshot.size)
+	e := &CheckpointEncoder{snapshot: s.takeSnapshot(slices.Clone(changes.Modified)), isIndexed: true, previousSize: changes.InitialSize}
+	e.nextIndex = e.snapshot.selected.FindNextIndex(0, e.snapshot.size)
 	for _, segment := range s.committedKeys {
-		if !slices.ContainsFunc(changes.keyQueue, func(known keySegment) bool { return known.hash == segment.hash }) {
+		if !slices.ContainsFunc(changes.Queue, func(known recentkeys.Segment) bool { return known.Hash == segment.Hash }) {
 			e.keySegments = append(e.keySegments, segment)
 		}
 	}
@@ -98,7 +85,9 @@ func (e *CheckpointEncoder) addSummaryStages(encodeOrder func() []byte) {
 		e.summaryPosition = e.position
 		return nil
 	}
-	encodeFooter := func() []byte { return binary.BigEndian.AppendUint64(tagFooter.AppendEncoding(nil), e.summaryPosition) }
+	encodeFooter := func() []byte {
+		return binary.BigEndian.AppendUint64(checkpointio.TagFooter.AppendEncoding(nil), e.summaryPosition)
+	}
 	e.stages = append(e.stages, beginSummary, e.encodeKeySegment, encodeOrder, e.encodePageEntries, encodeOnce(encodeFooter))
 }
 
@@ -131,19 +120,19 @@ func (e *CheckpointEncoder) encodeChunk() []byte {
 	return e.snapshot.encodeAccounts(&chunks[e.nextChunk-1], e.encodeExtent)
 }
 
-// encodeExtent is spanCopy.encodeRecords, and also notes the extent's pageEntry.
+// encodeExtent is spanCopy.encodeRecords, and also notes the extent's PageEntry.
 func (e *CheckpointEncoder) encodeExtent(records *spanCopy, firstIndex, recordMask uint32, c *codec.Codec) {
 	offset := len(c.Buffer())
 	if records.encodeRecords(firstIndex, recordMask, c); !e.isIndexed {
 		return
 	}
-	entry := pageEntry{root: records.computePageRoot(firstIndex / recordsPerPage), extent: extent{
-		position: e.position + uint64(offset), byteCount: uint32(len(c.Buffer()) - offset), recordMask: recordMask,
-		pageIndex: (uint32(records.firstLeaf) + firstIndex) / recordsPerPage,
+	entry := accounts.PageEntry{Root: records.computePageRoot(firstIndex / recordstore.RecordsPerPage), Extent: accounts.Extent{
+		Position: e.position + uint64(offset), ByteCount: uint32(len(c.Buffer()) - offset), RecordMask: recordMask,
+		PageIndex: (uint32(records.FirstLeaf) + firstIndex) / recordstore.RecordsPerPage,
 	}}
-	for ; recordMask != 0 && !entry.hasLargeRecord; recordMask &= recordMask - 1 {
+	for ; recordMask != 0 && !entry.HasLargeRecord; recordMask &= recordMask - 1 {
 		index := int(firstIndex) + bits.TrailingZeros32(recordMask)
-		entry.hasLargeRecord = estimateChunkBytes(&records.recordStore, index, index+1) > maxRecordBytes
+		entry.HasLargeRecord = estimateChunkBytes(&records.Store, index, index+1) > maxRecordBytes
 	}
 	e.entries.Resize(e.entries.Len() + 1)
 	*e.entries.GetElement(uint32(e.entries.Len() - 1)) = entry
@@ -158,31 +147,31 @@ func (e *CheckpointEncoder) encodeModifiedRecords() []byte {
 	records := e.snapshot.copySpan(int(span), copyAllPages)
 	defer spanPool.Put(records)
 	var c codec.Codec
-	c.Tag(tagModifiedRecords)
+	c.Tag(checkpointio.TagModifiedRecords)
 	c.Varint(&span)
-	for e.nextIndex < records.firstLeaf+records.size && len(c.Buffer()) < MaxChunkBytes {
-		begin := e.nextIndex - e.nextIndex%recordsPerPage
-		end, pageOffset := min(begin+recordsPerPage, e.snapshot.size), uint8(begin%spanSize/recordsPerPage)
-		recordMask := e.snapshot.selected.getPageMask(uint32(begin/recordsPerPage)) & (1<<(end-begin) - 1)
+	for e.nextIndex < records.FirstLeaf+records.Size && len(c.Buffer()) < MaxChunkBytes {
+		begin := e.nextIndex - e.nextIndex%recordstore.RecordsPerPage
+		end, pageOffset := min(begin+recordstore.RecordsPerPage, e.snapshot.size), uint8(begin%spanSize/recordstore.RecordsPerPage)
+		recordMask := e.snapshot.selected.GetPageMask(uint32(begin/recordstore.RecordsPerPage)) & (1<<(end-begin) - 1)
 		c.Uint8(&pageOffset)
-		codeUint32(&c, &recordMask)
+		checkpointio.CodeUint32(&c, &recordMask)
 		e.encodeExtent(records, uint32(begin%spanSize), recordMask, &c)
 		if firstCreated := max(begin, e.previousSize); firstCreated < end {
 			e.prefixes = append(e.prefixes, make([]uint64, end-firstCreated)...)
-			records.computePrefixes(e.prefixes[firstCreated-e.previousSize:], firstCreated%spanSize)
+			records.ComputePrefixes(e.prefixes[firstCreated-e.previousSize:], firstCreated%spanSize)
 		}
-		e.nextIndex = e.snapshot.selected.findNextIndex(end, e.snapshot.size)
+		e.nextIndex = e.snapshot.selected.FindNextIndex(end, e.snapshot.size)
 	}
 	return c.Buffer()
 }
 
 func (e *CheckpointEncoder) encodeOrderEntries() []byte {
-	entries := mergeRuns(e.runs, e.nextOrderEntry)
+	entries := addressorder.MergeRuns(e.runs, e.nextOrderEntry)
 	if len(entries) == 0 {
 		return nil
 	}
-	e.nextOrderEntry = entries[len(entries)-1].getSuccessor()
-	return e.order.appendEntries(entries, e.position)
+	e.nextOrderEntry = entries[len(entries)-1].GetSuccessor()
+	return e.order.AppendEntries(entries, e.position)
 }
 
 func (e *CheckpointEncoder) encodeKeySegment() []byte {
@@ -208,7 +197,7 @@ func (e *CheckpointEncoder) encodePageEntries() []byte {
 		return nil
 	}
 	var c codec.Codec
-	c.Tag(tagPageEntries)
+	c.Tag(checkpointio.TagPageEntries)
 	for end := min(e.entries.Len(), e.nextEntry+summaryRecordLength); e.nextEntry < end; e.nextEntry++ {
 		e.entries.GetElement(uint32(e.nextEntry)).Code(&c)
 	}
@@ -217,24 +206,24 @@ func (e *CheckpointEncoder) encodePageEntries() []byte {
 
 // modifiedRecords decodes a result of encodeModifiedRecords into store.
 type modifiedRecords struct {
-	store *recordStore // If it is nil, only span is decoded.
+	store *recordstore.Store // If it is nil, only span is decoded.
 	span  uint64
 }
 
 // Code implements codec.Value, only for decoding.
 func (m *modifiedRecords) Code(c *codec.Codec) {
-	c.Tag(tagModifiedRecords)
+	c.Tag(checkpointio.TagModifiedRecords)
 	if c.Varint(&m.span); m.store == nil {
 		c.SkipRest()
 	}
-	coder := recordCoder{store: m.store}
+	coder := recordstore.Coder{Store: m.store}
 	for c.Err() == nil && len(c.Buffer()) > 0 {
 		var pageOffset uint8
 		var recordMask uint32
 		if c.Uint8(&pageOffset); pageOffset >= pagesPerSpan {
 			c.Failf("page %d is outside a span of %d pages", pageOffset, pagesPerSpan)
 		}
-		codeUint32(c, &recordMask)
-		coder.codeRecords(uint32(m.span*spanSize)+uint32(pageOffset)*recordsPerPage, recordMask, c)
+		checkpointio.CodeUint32(c, &recordMask)
+		coder.CodeRecords(uint32(m.span*spanSize)+uint32(pageOffset)*recordstore.RecordsPerPage, recordMask, c)
 	}
 }

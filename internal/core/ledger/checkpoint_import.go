@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/nalora/nalora/internal/core/ledger/addressorder"
 	"github.com/nalora/nalora/internal/core/ledger/merkle"
+	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -30,7 +32,7 @@ type CheckpointImporter struct {
 	span     spanCopy
 	leaves   [spanSize]protocol.Hash // Of span.
 	prefixes []uint64                // Of the accounts after those in runs.
-	runs     []*storedRun
+	runs     []*addressorder.StoredRun
 }
 
 // NewCheckpointImporter is NewRestorer for a snapshot that supports increments. The caller must write encodedManifest first.
@@ -43,7 +45,7 @@ func NewCheckpointImporter(
 		return nil, err
 	}
 	i := &CheckpointImporter{manifest: verified, writer: writer, runLength: runLength, encoder: CheckpointEncoder{isIndexed: true}}
-	i.span.shard, i.span.isBlinded = trustedHeader.Shard, true
+	i.span.Shard, i.span.IsBlinded = trustedHeader.Shard, true
 	return i, nil
 }
 
@@ -62,10 +64,10 @@ func (i *CheckpointImporter) AddChunk(index int, encoded []byte) error {
 	var descriptor *chunkDescriptor
 	if index < len(i.manifest.chunks) {
 		descriptor = &i.manifest.chunks[index]
-		i.span.firstLeaf = descriptor.firstIndex - descriptor.firstIndex%spanSize
-		i.span.growStore(descriptor.firstIndex%spanSize + 1<<descriptor.level)
+		i.span.FirstLeaf = descriptor.firstIndex - descriptor.firstIndex%spanSize
+		i.span.GrowStore(descriptor.firstIndex%spanSize + 1<<descriptor.level)
 	}
-	if err := i.manifest.decodeChunk(index, encoded, &i.span.recordStore, i.leaves[:]); err != nil {
+	if err := i.manifest.decodeChunk(index, encoded, &i.span.Store, i.leaves[:]); err != nil {
 		return err
 	}
 	if i.nextChunk++; descriptor == nil { // The summary holds the recent keys.
@@ -75,10 +77,10 @@ func (i *CheckpointImporter) AddChunk(index int, encoded []byte) error {
 }
 
 func (i *CheckpointImporter) writeAccounts(descriptor *chunkDescriptor) error {
-	begin, end := descriptor.firstIndex%spanSize, i.span.size
+	begin, end := descriptor.firstIndex%spanSize, i.span.Size
 	clear(i.span.pageRoots[:])
-	for offset := begin / recordsPerPage; offset < end/recordsPerPage; offset++ {
-		i.span.pageRoots[offset] = merkle.ComputeTreeInPlace(i.leaves[offset*recordsPerPage:][:recordsPerPage]).Root
+	for offset := begin / recordstore.RecordsPerPage; offset < end/recordstore.RecordsPerPage; offset++ {
+		i.span.pageRoots[offset] = merkle.ComputeTreeInPlace(i.leaves[offset*recordstore.RecordsPerPage:][:recordstore.RecordsPerPage]).Root
 	}
 	i.encoder.position = i.writer.GetPosition()
 	if err := i.writer.WriteRecord(i.span.encodeChunk(descriptor, i.encoder.encodeExtent)); err != nil {
@@ -86,25 +88,25 @@ func (i *CheckpointImporter) writeAccounts(descriptor *chunkDescriptor) error {
 	}
 	count := len(i.prefixes)
 	i.prefixes = append(i.prefixes, make([]uint64, end-begin)...)
-	i.span.computePrefixes(i.prefixes[count:], begin)
+	i.span.ComputePrefixes(i.prefixes[count:], begin)
 	if len(i.prefixes) < i.runLength || i.nextChunk == len(i.manifest.chunks) {
 		return nil
 	}
-	run := new(storedRun)
+	run := new(addressorder.StoredRun)
 	i.runs = append(i.runs, run)
-	for entries := range slices.Chunk(i.takeSortedEntries(i.span.firstLeaf+end), orderRecordLength) {
-		if err := i.writer.WriteRecord(run.appendEntries(entries, i.writer.GetPosition())); err != nil {
+	for entries := range slices.Chunk(i.takeSortedEntries(i.span.FirstLeaf+end), addressorder.OrderRecordLength) {
+		if err := i.writer.WriteRecord(run.AppendEntries(entries, i.writer.GetPosition())); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// takeSortedEntries empties prefixes, whose last element belongs to the record before endIndex.
-func (i *CheckpointImporter) takeSortedEntries(endIndex int) []orderEntry {
-	entries := sortPrefixes(i.prefixes, 1)
+// takeSortedEntries empties prefixes, whose last element belongs to the record before EndIndex.
+func (i *CheckpointImporter) takeSortedEntries(endIndex int) []addressorder.Entry {
+	entries := addressorder.SortPrefixes(i.prefixes, 1)
 	for position := range entries {
-		entries[position].index += uint32(endIndex - len(entries))
+		entries[position].Index += uint32(endIndex - len(entries))
 	}
 	i.prefixes = i.prefixes[:0]
 	return entries
@@ -126,11 +128,11 @@ func (i *CheckpointImporter) Finish() (err error) {
 func (i *CheckpointImporter) finishWithStorage(storage Storage) (err error) {
 	e := &i.encoder
 	for _, run := range i.runs {
-		run.storage = storage
-		e.runs = append(e.runs, frozenRun{orderRun: run})
+		run.Storage = storage
+		e.runs = append(e.runs, addressorder.FrozenRun{Run: run})
 	}
-	e.runs = append(e.runs, frozenRun{orderRun: sliceRun(i.takeSortedEntries(i.Version().countRecords()))})
-	e.order, e.keySegments, e.stages = new(storedRun), i.manifest.keyQueue, append(e.stages, e.encodeOrderEntries)
+	e.runs = append(e.runs, addressorder.FrozenRun{Run: addressorder.SliceRun(i.takeSortedEntries(i.Version().CountRecords()))})
+	e.order, e.keySegments, e.stages = new(addressorder.StoredRun), i.manifest.keyQueue, append(e.stages, e.encodeOrderEntries)
 	e.addSummaryStages(encodeOnce(func() []byte { return codec.Encode(e.order) }))
 	for err == nil {
 		record := e.EncodeRecord(i.writer.GetPosition())

@@ -5,7 +5,12 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/nalora/nalora/internal/core/ledger/accounts"
+	"github.com/nalora/nalora/internal/core/ledger/addressorder"
+	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
 	"github.com/nalora/nalora/internal/core/ledger/parallel"
+	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
+	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -20,7 +25,7 @@ type CheckpointLoader struct {
 	snapshot  *manifest
 	nextChunk int // The index in snapshot.chunks of the next record.
 
-	store    recordStore
+	store    recordstore.Store
 	spans    []pendingSpan
 	nextSpan int // The spans below it are in store, leaves and prefixes.
 	leaves   []protocol.Hash
@@ -49,10 +54,10 @@ func (l *CheckpointLoader) AddIncrementRecord(record []byte) error {
 			l.setNewestManifest(decoded)
 		}
 		return l.wrapError(err)
-	case hasDomain(record, tagKeySegment):
+	case hasDomain(record, recentkeys.TagSegment):
 		l.addKeySegment(record)
 		return nil
-	case !hasDomain(record, tagModifiedRecords):
+	case !hasDomain(record, checkpointio.TagModifiedRecords):
 		return nil
 	}
 	var modified modifiedRecords
@@ -60,7 +65,7 @@ func (l *CheckpointLoader) AddIncrementRecord(record []byte) error {
 		return l.wrapError(err)
 	}
 	if modified.span >= uint64(len(l.spans)) {
-		return l.wrapError(fmt.Errorf("span %d is outside the state of %d records", modified.span, l.store.size))
+		return l.wrapError(fmt.Errorf("span %d is outside the state of %d records", modified.span, l.store.Size))
 	}
 	l.spans[modified.span].increments = append(l.spans[modified.span].increments, record)
 	return nil
@@ -77,13 +82,13 @@ func (l *CheckpointLoader) AddSnapshotRecords(records [][]byte) (err error) {
 			} else if l.newest == nil {
 				l.setNewestManifest(l.snapshot)
 			}
-		case l.nextChunk < len(l.snapshot.chunks) && !hasDomain(record, tagOrderEntries):
+		case l.nextChunk < len(l.snapshot.chunks) && !hasDomain(record, checkpointio.TagOrderEntries):
 			descriptor := &l.snapshot.chunks[l.nextChunk]
 			span := &l.spans[descriptor.firstIndex/spanSize]
 			span.chunks, span.descriptors = append(span.chunks, record), append(span.descriptors, descriptor)
 			endSpan = (descriptor.firstIndex + 1<<descriptor.level) / spanSize
 			l.nextChunk++
-		case hasDomain(record, tagKeySegment):
+		case hasDomain(record, recentkeys.TagSegment):
 			l.addKeySegment(record)
 		}
 	}
@@ -96,12 +101,12 @@ func (l *CheckpointLoader) decodeManifest(record []byte) (*manifest, error) {
 	if err := codec.Decode(record, decoded); err != nil {
 		return nil, err
 	}
-	if size := decoded.version.countRecords(); l.spans == nil {
-		l.store = recordStore{shard: l.header.Shard, isBlinded: !decoded.version.isVersion1(), size: size}
+	if size := decoded.version.CountRecords(); l.spans == nil {
+		l.store = recordstore.Store{Shard: l.header.Shard, IsBlinded: !decoded.version.IsVersion1(), Size: size}
 		l.spans, l.leaves, l.prefixes = make([]pendingSpan, (size+spanSize-1)/spanSize), make([]protocol.Hash, size), make([]uint64, size)
 	}
-	if frontier, err := decoded.placeChunks(); err != nil || frontier.Size > uint64(l.store.size) {
-		return nil, errors.Join(fmt.Errorf("its chunks do not fit a state of %d records", l.store.size), err)
+	if frontier, err := decoded.placeChunks(); err != nil || frontier.Size > uint64(l.store.Size) {
+		return nil, errors.Join(fmt.Errorf("its chunks do not fit a state of %d records", l.store.Size), err)
 	}
 	return decoded, nil
 }
@@ -109,7 +114,7 @@ func (l *CheckpointLoader) decodeManifest(record []byte) (*manifest, error) {
 // loadSpans loads the spans up to endSpan. They share no page, so they load concurrently. The pages are allocated this late
 // so that they reuse the memory of the records that have been decoded.
 func (l *CheckpointLoader) loadSpans(endSpan int) error {
-	l.store.allocatePages(min(l.store.size, endSpan*spanSize))
+	l.store.AllocatePages(min(l.store.Size, endSpan*spanSize))
 	firstSpan, errs := l.nextSpan, make([]error, endSpan-l.nextSpan)
 	l.nextSpan = endSpan
 	parallel.RunIndexes(l.coreCount, len(errs), func(index int) { errs[index] = l.loadSpan(firstSpan + index) })
@@ -129,21 +134,22 @@ func (l *CheckpointLoader) loadSpan(span int) error {
 			return err
 		}
 	}
-	begin, end := span*spanSize, min(l.store.size, (span+1)*spanSize)
-	l.store.hashRange(l.leaves[begin:end], begin)
-	l.store.computePrefixes(l.prefixes[begin:end], begin)
+	begin, end := span*spanSize, min(l.store.Size, (span+1)*spanSize)
+	l.store.HashRange(l.leaves[begin:end], begin)
+	l.store.ComputePrefixes(l.prefixes[begin:end], begin)
 	return nil
 }
 
 // Finish verifies the state against the trusted header, and returns it. The loader must not be used afterwards.
 func (l *CheckpointLoader) Finish() (*State, error) {
-	if l.snapshot == nil || l.store.size == 0 {
+	if l.snapshot == nil || l.store.Size == 0 {
 		return nil, l.wrapError(errors.New("it has no snapshot"))
 	}
 	if err := l.loadSpans(len(l.spans)); err != nil {
 		return nil, err
 	}
-	return l.buildState(l.coreCount, func() (*accountTable, error) {
-		return newAccountTable(l.store, l.leaves, l.coreCount, func() []orderEntry { return sortPrefixes(l.prefixes, l.coreCount) }), nil
+	return l.buildState(l.coreCount, func() (*accounts.Table, error) {
+		return accounts.NewTable(l.store, l.leaves, l.coreCount,
+			func() []addressorder.Entry { return addressorder.SortPrefixes(l.prefixes, l.coreCount) }), nil
 	})
 }

@@ -7,8 +7,13 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/nalora/nalora/internal/core/ledger/accounts"
+	"github.com/nalora/nalora/internal/core/ledger/addressorder"
+	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
 	"github.com/nalora/nalora/internal/core/ledger/merkle"
 	"github.com/nalora/nalora/internal/core/ledger/parallel"
+	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
+	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -18,7 +23,7 @@ const FooterBytes = 12
 
 // DecodeFooter returns the position of the first summary record, and whether record is a footer.
 func DecodeFooter(record []byte) (summaryPosition uint64, isFooter bool) {
-	if len(record) != FooterBytes || !hasDomain(record, tagFooter) {
+	if len(record) != FooterBytes || !hasDomain(record, checkpointio.TagFooter) {
 		return 0, false
 	}
 	return binary.BigEndian.Uint64(record[FooterBytes-8:]), true
@@ -29,7 +34,7 @@ func DecodeFooter(record []byte) (summaryPosition uint64, isFooter bool) {
 type CheckpointOpener struct {
 	checkpointDecoder
 	table     *PageTable
-	order     *storedRun
+	order     *addressorder.StoredRun
 	pageRoots []protocol.Hash
 	prefixes  []uint64 // Of the accounts that the increments have created.
 }
@@ -47,34 +52,34 @@ func NewCheckpointOpener(
 		return nil, o.wrapError(err)
 	}
 	o.setNewestManifest(newest)
-	o.table.growTable(newest.version.countRecords())
-	o.order, o.pageRoots = new(storedRun), make([]protocol.Hash, countPages(o.table.size))
+	o.table.GrowTable(newest.version.CountRecords())
+	o.order, o.pageRoots = new(addressorder.StoredRun), make([]protocol.Hash, recordstore.CountPages(o.table.Size))
 	return o, nil
 }
 
 // AddSummaryRecord reads the next record of the summaries, which must arrive in the order of their positions.
 func (o *CheckpointOpener) AddSummaryRecord(record []byte) (err error) {
 	switch {
-	case hasDomain(record, tagKeySegment):
+	case hasDomain(record, recentkeys.TagSegment):
 		o.addKeySegment(record)
-	case hasDomain(record, tagOrderBlocks):
+	case hasDomain(record, checkpointio.TagOrderBlocks):
 		err = codec.Decode(record, o.order)
-	case hasDomain(record, tagPrefixes):
+	case hasDomain(record, checkpointio.TagPrefixes):
 		var created prefixList
 		err = codec.Decode(record, &created)
 		o.prefixes = append(o.prefixes, created...)
-	case hasDomain(record, tagPageEntries):
+	case hasDomain(record, checkpointio.TagPageEntries):
 		err = codec.Decode(record, (*pageEntryDecoder)(o))
 	}
 	return o.wrapError(err)
 }
 
-// prefixList is the results of computePrefixes for consecutive records.
+// prefixList is the results of ComputePrefixes for consecutive records.
 type prefixList []uint64
 
 // Code implements codec.Value.
 func (l *prefixList) Code(c *codec.Codec) {
-	c.Tag(tagPrefixes)
+	c.Tag(checkpointio.TagPrefixes)
 	codec.List(c, (*[]uint64)(l), math.MaxInt32, func(prefix *uint64, c *codec.Codec) { c.Uint64(prefix) })
 }
 
@@ -82,26 +87,27 @@ type pageEntryDecoder CheckpointOpener
 
 // Code implements codec.Value, only for decoding.
 func (d *pageEntryDecoder) Code(c *codec.Codec) {
-	var entry pageEntry
-	for c.Tag(tagPageEntries); c.Err() == nil && len(c.Buffer()) > 0; {
-		if entry.Code(c); uint64(entry.pageIndex) >= uint64(len(d.pageRoots)) || entry.byteCount > recordsPerPage*MaxChunkBytes {
-			c.Failf("extent of %d bytes of page %d does not fit a state of %d pages", entry.byteCount, entry.pageIndex, len(d.pageRoots))
+	var entry accounts.PageEntry
+	for c.Tag(checkpointio.TagPageEntries); c.Err() == nil && len(c.Buffer()) > 0; {
+		if entry.Code(c); uint64(entry.PageIndex) >= uint64(len(d.pageRoots)) ||
+			entry.ByteCount > recordstore.RecordsPerPage*MaxChunkBytes {
+			c.Failf("extent of %d bytes of page %d does not fit a state of %d pages", entry.ByteCount, entry.PageIndex, len(d.pageRoots))
 			return
 		}
-		d.table.addEntry(&entry)
-		d.pageRoots[entry.pageIndex] = entry.root
+		d.table.AddEntry(&entry)
+		d.pageRoots[entry.PageIndex] = entry.Root
 	}
 }
 
 // Finish verifies the roots of all pages against the trusted header, on at most coreCount cores. It returns the state, and the
 // page table that the state uses. With shouldReadAll it also verifies everything that the state can later read.
 func (o *CheckpointOpener) Finish(coreCount int, shouldReadAll bool) (*State, *PageTable, error) {
-	o.table.setOrder(o.order)
-	size := o.table.size
-	if size == 0 || o.table.order.endIndex+len(o.prefixes) != size || len(o.order.blocks) != len(o.order.firstEntries) {
+	o.table.SetOrder(o.order)
+	size := o.table.Size
+	if size == 0 || o.table.Order.EndIndex+len(o.prefixes) != size || len(o.order.Blocks) != len(o.order.FirstEntries) {
 		return nil, nil, o.wrapError(errors.New("its address order is incomplete"))
 	}
-	state, err := o.buildState(coreCount, func() (*accountTable, error) { return o.buildAccounts(coreCount) })
+	state, err := o.buildState(coreCount, func() (*accounts.Table, error) { return o.buildAccounts(coreCount) })
 	if err == nil && shouldReadAll {
 		err = o.readAll(state.accounts, coreCount)
 	}
@@ -114,43 +120,43 @@ func (o *CheckpointOpener) Finish(coreCount int, shouldReadAll bool) (*State, *P
 	return state, o.table, nil
 }
 
-func (o *CheckpointOpener) buildAccounts(coreCount int) (*accountTable, error) {
-	size, pageCount := o.table.size, len(o.pageRoots)
-	t := &accountTable{
-		recordStore: recordStore{
-			shard: o.header.Shard, isBlinded: true, size: size,
-			pages: make([]*page, pageCount), extensions: make([]*extensionPage, pageCount),
+func (o *CheckpointOpener) buildAccounts(coreCount int) (*accounts.Table, error) {
+	size, pageCount := o.table.Size, len(o.pageRoots)
+	t := &accounts.Table{
+		Store: recordstore.Store{
+			Shard: o.header.Shard, IsBlinded: true, Size: size,
+			Pages: make([]*recordstore.Page, pageCount), Extensions: make([]*recordstore.ExtensionPage, pageCount),
 		},
-		index: newAccountIndex(new(recordStore), 1), tree: merkle.NewTreeOfRoots(size, o.pageRoots),
-		pager: pager{table: o.table, absentCount: pageCount},
+		Index: accounts.NewAccountIndex(new(recordstore.Store), 1), Tree: merkle.NewTreeOfRoots(size, o.pageRoots),
+		Pager: accounts.Pager{Table: o.table, AbsentCount: pageCount},
 	}
-	created := sortPrefixes(o.prefixes, coreCount)
+	created := addressorder.SortPrefixes(o.prefixes, coreCount)
 	for position := range created {
-		created[position].index += uint32(o.table.order.endIndex)
+		created[position].Index += uint32(o.table.Order.EndIndex)
 	}
-	t.order = newAddressOrder(created, size)
-	t.dirtySet.growSet(size)
-	for _, pageIndex := range [...]int{0, size / recordsPerPage} {
-		if pageIndex < pageCount && t.pages[pageIndex] == nil {
-			read := t.prepareRead(uint32(pageIndex))
-			if err := read.readPage(); err != nil {
+	t.Order = addressorder.NewOrder(created, size)
+	t.DirtySet.GrowSet(size)
+	for _, pageIndex := range [...]int{0, size / recordstore.RecordsPerPage} {
+		if pageIndex < pageCount && t.Pages[pageIndex] == nil {
+			read := t.PrepareRead(uint32(pageIndex))
+			if err := read.ReadPage(); err != nil {
 				return nil, fmt.Errorf("page %d of the accounts: %w", pageIndex, err)
 			}
-			t.installPage(read)
+			t.InstallPage(read)
 		}
 	}
 	return t, nil
 }
 
-func (o *CheckpointOpener) readAll(accounts *accountTable, coreCount int) error {
+func (o *CheckpointOpener) readAll(accounts *accounts.Table, coreCount int) error {
 	const rangeLength = 1024
-	errs := make([]error, len(accounts.pages)/rangeLength+1)
-	parallel.RunRanges(coreCount, len(accounts.pages), rangeLength, func(begin, end int) {
+	errs := make([]error, len(accounts.Pages)/rangeLength+1)
+	parallel.RunRanges(coreCount, len(accounts.Pages), rangeLength, func(begin, end int) {
 		err := &errs[begin/rangeLength]
 		for index := begin; index < end && *err == nil; index++ {
 			// There are no more blocks than pages.
-			if *err = accounts.prepareRead(uint32(index)).readPage(); *err == nil && index < len(o.order.blocks) {
-				_, *err = o.order.readBlock(index, new([]byte))
+			if *err = accounts.PrepareRead(uint32(index)).ReadPage(); *err == nil && index < len(o.order.Blocks) {
+				_, *err = o.order.ReadBlock(index, new([]byte))
 			}
 		}
 	})

@@ -4,16 +4,13 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/nalora/nalora/internal/core/ledger/accounts"
+	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
+	"github.com/nalora/nalora/internal/core/ledger/execution"
+	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
+	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
-)
-
-const (
-	// MaxChunkBytes bounds the encoding of one snapshot chunk.
-	MaxChunkBytes = 1 << 20
-	// maxChunkLevel limits a chunk to 4,096 accounts.
-	maxChunkLevel = 12
-	maxChunkCount = 1 << 20
 )
 
 var (
@@ -29,17 +26,17 @@ type chunkDescriptor struct {
 }
 
 // manifest is everything in a snapshot except the accounts and the recent keys. The chunks of the accounts come
-// first, and then one chunk for each segment of keyQueue.
+// first, and then one chunk for each segment of Queue.
 type manifest struct {
 	version  Version
 	chunks   []chunkDescriptor
-	keyQueue keyQueue
+	keyQueue recentkeys.Queue
 }
 
 // Code implements codec.Value.
 func (m *manifest) Code(c *codec.Codec) {
 	version := &m.version
-	isExtended := c.ExtensibleTag(tagManifest, !version.isVersion1())
+	isExtended := c.ExtensibleTag(tagManifest, !version.IsVersion1())
 	version.Hash.Code(c)
 	codec.Optional(c, &version.Committee, (*protocol.Committee).Code)
 	codec.Optional(c, &version.Registry, (*protocol.Registry).Code)
@@ -54,7 +51,7 @@ func (m *manifest) Code(c *codec.Codec) {
 		}
 		(*document).Code(c)
 	})
-	codec.List(c, &m.chunks, maxChunkCount, func(chunk *chunkDescriptor, c *codec.Codec) {
+	codec.List(c, &m.chunks, checkpointio.MaxChunkCount, func(chunk *chunkDescriptor, c *codec.Codec) {
 		c.Uint8(&chunk.level)
 		chunk.root.Code(c)
 	})
@@ -62,45 +59,16 @@ func (m *manifest) Code(c *codec.Codec) {
 		return
 	}
 	if m.keyQueue.Code(c); c.IsDecoding() {
-		version.private = &privateState{recentKeysHash: protocol.HashValue(&m.keyQueue)}
+		version.Private = &execution.PrivateState{RecentKeysHash: protocol.HashValue(&m.keyQueue)}
 	}
-	version.private.secret.Code(c)
-}
-
-// verifyVersion checks every decoded field of v against v.Header.
-func (v *Version) verifyVersion(shardCount int) error {
-	header := &v.Header
-	switch {
-	case v.Hash != protocol.HashValue(header):
-		return fmt.Errorf("it belongs to the header %s", v.Hash)
-	case v.Registry == nil || protocol.HashValue(v.Registry) != header.RegistryHash:
-		return errors.New("registry does not match the header")
-	case v.Committee == nil || protocol.HashValue(&v.Committee.Document) != v.Registry.DocumentHash ||
-		protocol.HashValue(&v.Committee.Directory) != v.Committee.Document.DirectoryHash:
-		return errors.New("committee does not match the registry")
-	case v.History.ComputeTree() != header.History || v.Documents.ComputeTree() != header.Documents:
-		return errors.New("history or documents frontier does not match the header")
-	case len(v.Channels) != shardCount || len(v.Outboxes) != shardCount || len(v.Inboxes) != shardCount ||
-		len(v.PeerDocuments) != shardCount || v.BuildChannelTable().ComputeTree() != header.Channels:
-		return errors.New("channel table or private state does not match the header")
-	}
-	for peer, channel := range v.Channels {
-		if peer == int(header.Shard) {
-			channel.PeerDocumentHash = v.Registry.DocumentHash
-		}
-		if v.Outboxes[peer].ComputeTree() != channel.Outbox || v.Inboxes[peer].ComputeTree() != channel.Inbox ||
-			protocol.HashValue(v.PeerDocuments[peer]) != channel.PeerDocumentHash {
-			return fmt.Errorf("frontiers or stake document of shard %d do not match its channel", peer)
-		}
-	}
-	return nil
+	version.Private.Secret.Code(c)
 }
 
 // placeChunks sets the first indexes of the chunks, and returns the tree that they form.
 func (m *manifest) placeChunks() (frontier protocol.Frontier, err error) {
 	for index := range m.chunks {
 		chunk := &m.chunks[index]
-		if chunk.level > maxChunkLevel || frontier.Size%(1<<chunk.level) != 0 {
+		if chunk.level > checkpointio.MaxChunkLevel || frontier.Size%(1<<chunk.level) != 0 {
 			return frontier, fmt.Errorf("chunk %d of level %d is too large or not aligned at leaf %d", index, chunk.level, frontier.Size)
 		}
 		chunk.firstIndex = int(frontier.Size)
@@ -115,81 +83,33 @@ func (m *manifest) verifyChunks() error {
 	if err != nil {
 		return err
 	}
-	if tree := frontier.ComputeTree(); tree.Root != m.version.Header.Accounts.Root || int(tree.Size) != m.version.countRecords() {
+	if tree := frontier.ComputeTree(); tree.Root != m.version.Header.Accounts.Root || int(tree.Size) != m.version.CountRecords() {
 		return errors.New("chunk roots do not match the header's state tree")
 	}
 	return nil
 }
 
-// newState returns the state that is committed at the manifest's version. The segments of keyQueue must have their keys.
-func (m *manifest) newState(genesis *protocol.Genesis, accounts *accountTable) *State {
+// newState returns the state that is committed at the manifest's version. The segments of Queue must have their keys.
+func (m *manifest) newState(genesis *protocol.Genesis, table *accounts.Table) *State {
 	return &State{
-		genesis: genesis, accounts: accounts, recentKeys: newRecentKeys(genesis, m.keyQueue),
+		genesis: genesis, accounts: table, recentKeys: recentkeys.NewIndex(genesis, m.keyQueue),
 		committed: new(m.version), committedKeys: m.keyQueue,
 	}
 }
 
 // chunk is the records of one chunkDescriptor.
 type chunk struct {
-	store      *recordStore
+	store      *recordstore.Store
 	descriptor *chunkDescriptor
 }
 
 // Code implements codec.Value. It decodes a result of Snapshot.encodeAccounts into the store.
 func (k *chunk) Code(c *codec.Codec) {
-	if c.ExtensibleTag(tagChunk, k.store.isBlinded) != k.store.isBlinded {
+	if c.ExtensibleTag(tagChunk, k.store.IsBlinded) != k.store.IsBlinded {
 		c.Failf("chunk and manifest are of different versions")
 	}
-	coder := recordCoder{store: k.store}
+	coder := recordstore.Coder{Store: k.store}
 	for offset := 0; offset < 1<<k.descriptor.level && c.Err() == nil; offset++ {
-		coder.codeRecord(uint32(k.descriptor.firstIndex-k.store.firstLeaf+offset), c)
+		coder.CodeRecord(uint32(k.descriptor.firstIndex-k.store.FirstLeaf+offset), c)
 	}
-}
-
-// recordCoder codes the records of store. Its other fields spare each record their allocation.
-type recordCoder struct {
-	store    *recordStore
-	account  protocol.Account
-	linkHash protocol.Hash
-	blind    blind
-}
-
-// codeRecord codes a link hash, in version 2 a blind, and except at the list head an account. Decoding writes to the store.
-func (r *recordCoder) codeRecord(index uint32, c *codec.Codec) {
-	// Decoding must not read the record: a read and then a write of new memory are two page faults.
-	if c.IsDecoding() {
-		if byteCount := r.decodePlain(index, c.Buffer()); byteCount > 0 {
-			c.Alias(new([]byte), byteCount)
-			return
-		}
-		r.account = protocol.Account{}
-		r.account.Address.Shard = r.store.shard
-	} else {
-		stored := r.store.getRecord(index)
-		r.linkHash, r.blind, r.account = stored.linkHash, stored.blind, r.store.copyAccount(index)
-	}
-	if r.linkHash.Code(c); r.store.isBlinded {
-		c.Fixed(r.blind[:])
-	}
-	if !r.store.isListHead(index) {
-		r.account.Code(c)
-	}
-	if r.account.Address.Shard != r.store.shard {
-		c.Failf("account %d is on shard %d, expected %d", index, r.account.Address.Shard, r.store.shard)
-	}
-	if c.IsDecoding() {
-		r.store.writeAccount(index, &r.account, r.linkHash)
-		r.store.getRecord(index).blind = r.blind
-	}
-}
-
-// decodePlain applies decodePlainRecord to the record at index.
-func (r *recordCoder) decodePlain(index uint32, encoded []byte) (byteCount int) {
-	if !r.store.isBlinded || r.store.isListHead(index) {
-		return 0
-	}
-	if byteCount = decodePlainRecord(encoded, r.store.shard, r.store.getRecord(index)); byteCount > 0 {
-		r.store.setExtension(index, nil)
-	}
-	return byteCount
 }

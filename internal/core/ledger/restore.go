@@ -5,6 +5,10 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/nalora/nalora/internal/core/ledger/accounts"
+	"github.com/nalora/nalora/internal/core/ledger/addressorder"
+	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
+	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -13,7 +17,7 @@ import (
 type Restorer struct {
 	genesis  *protocol.Genesis
 	manifest *manifest
-	store    recordStore
+	store    recordstore.Store
 	leaves   []protocol.Hash
 	hasChunk []bool
 }
@@ -25,10 +29,10 @@ func NewRestorer(genesis *protocol.Genesis, trustedHeader *protocol.Header, enco
 	if err != nil {
 		return nil, err
 	}
-	r := &Restorer{genesis: genesis, manifest: verified, store: recordStore{shard: trustedHeader.Shard}}
-	r.store.isBlinded = !verified.version.isVersion1()
-	r.store.growStore(verified.version.countRecords())
-	r.leaves, r.hasChunk = make([]protocol.Hash, r.store.size), make([]bool, verified.countChunks())
+	r := &Restorer{genesis: genesis, manifest: verified, store: recordstore.Store{Shard: trustedHeader.Shard}}
+	r.store.IsBlinded = !verified.version.IsVersion1()
+	r.store.GrowStore(verified.version.CountRecords())
+	r.leaves, r.hasChunk = make([]protocol.Hash, r.store.Size), make([]bool, verified.countChunks())
 	return r, nil
 }
 
@@ -49,7 +53,7 @@ func verifyManifest(genesis *protocol.Genesis, trustedHeader *protocol.Header, e
 	decoded := &manifest{version: Version{Header: *trustedHeader}}
 	err := codec.Decode(encoded, decoded)
 	if err == nil {
-		err = decoded.version.verifyVersion(len(genesis.Shards))
+		err = decoded.version.VerifyVersion(len(genesis.Shards))
 	}
 	if err == nil {
 		err = decoded.verifyChunks()
@@ -82,7 +86,7 @@ func (r *Restorer) AddChunk(index int, encoded []byte) error {
 }
 
 // decodeChunk verifies the chunk at index. It decodes recent keys into m, and accounts into store and its leaves.
-func (m *manifest) decodeChunk(index int, encoded []byte, store *recordStore, leaves []protocol.Hash) (err error) {
+func (m *manifest) decodeChunk(index int, encoded []byte, store *recordstore.Store, leaves []protocol.Hash) (err error) {
 	if index < 0 || index >= m.countChunks() || len(encoded) > MaxChunkBytes {
 		return fmt.Errorf("%w: chunk %d has %d bytes, expected an index below %d and at most %d bytes",
 			ErrInvalidSnapshot, index, len(encoded), m.countChunks(), MaxChunkBytes)
@@ -98,26 +102,26 @@ func (m *manifest) decodeChunk(index int, encoded []byte, store *recordStore, le
 	return nil
 }
 
-func addKeySegment(segment *keySegment, encoded []byte) error {
-	if hash := protocol.Hash(sha256.Sum256(encoded)); hash != segment.hash {
-		return fmt.Errorf("its recent keys have the hash %s, expected %s", hash, segment.hash)
+func addKeySegment(segment *recentkeys.Segment, encoded []byte) error {
+	if hash := protocol.Hash(sha256.Sum256(encoded)); hash != segment.Hash {
+		return fmt.Errorf("its recent keys have the hash %s, expected %s", hash, segment.Hash)
 	}
 	return codec.Decode(encoded, segment)
 }
 
 // decodeRecords overwrites the chunk's records in the store and in leaves, and verifies them.
 func (k *chunk) decodeRecords(encoded []byte, leaves []protocol.Hash) error {
-	firstIndex, count := k.descriptor.firstIndex-k.store.firstLeaf, 1<<k.descriptor.level
+	firstIndex, count := k.descriptor.firstIndex-k.store.FirstLeaf, 1<<k.descriptor.level
 	err := codec.Decode(encoded, k)
 	if err == nil {
 		leaves = leaves[firstIndex:][:count]
-		k.store.hashRange(leaves, firstIndex)
+		k.store.HashRange(leaves, firstIndex)
 		if root := protocol.NewTree(leaves).Root; root != k.descriptor.root {
 			err = fmt.Errorf("its accounts have the root %s, expected %s", root, k.descriptor.root)
 		}
 	}
 	for offset := 0; err != nil && offset < count; offset++ { // This frees what an invalid chunk has allocated.
-		k.store.writeAccount(uint32(firstIndex+offset), &protocol.Account{}, protocol.Hash{})
+		k.store.WriteAccount(uint32(firstIndex+offset), &protocol.Account{}, protocol.Hash{})
 	}
 	return err
 }
@@ -128,8 +132,8 @@ func (r *Restorer) Finish() (*State, error) {
 	if index := slices.Index(r.hasChunk, false); index >= 0 {
 		return nil, fmt.Errorf("%w: chunk %d of %d is missing", ErrInvalidSnapshot, index, len(r.hasChunk))
 	}
-	prefixes := make([]uint64, r.store.size)
-	r.store.computePrefixes(prefixes, 0)
-	accounts := newAccountTable(r.store, r.leaves, 1, func() []orderEntry { return sortPrefixes(prefixes, 1) })
-	return r.manifest.newState(r.genesis, accounts), nil
+	prefixes := make([]uint64, r.store.Size)
+	r.store.ComputePrefixes(prefixes, 0)
+	table := accounts.NewTable(r.store, r.leaves, 1, func() []addressorder.Entry { return addressorder.SortPrefixes(prefixes, 1) })
+	return r.manifest.newState(r.genesis, table), nil
 }

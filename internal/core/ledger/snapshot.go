@@ -4,6 +4,10 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/nalora/nalora/internal/core/ledger/accounts"
+	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
+	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
+	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -14,15 +18,15 @@ import (
 type Snapshot struct {
 	state     *State
 	version   *Version
-	keyQueue  keyQueue
+	keyQueue  recentkeys.Queue
 	size      int
 	spanRoots []protocol.Hash // Of the full spans.
 	// selected is nil, except in the snapshot of an increment, which holds only the pages of these records and has no chunks.
-	selected indexSet
+	selected accounts.IndexSet
 
 	// The state's snapshotMutex guards the next group.
-	savedSet     indexSet   // The records that are in savedRecords.
-	savedRecords []undoList // By span.
+	savedSet     accounts.IndexSet      // The records that are in savedRecords.
+	savedRecords []recordstore.UndoList // By span.
 	savedCount   int
 	// firstSpan is the oldest span that can still be read.
 	firstSpan int
@@ -35,20 +39,20 @@ type Snapshot struct {
 // all encoding happens in the methods of the result.
 func (s *State) Snapshot() *Snapshot { return s.takeSnapshot(nil) }
 
-func (s *State) takeSnapshot(selected indexSet) *Snapshot {
+func (s *State) takeSnapshot(selected accounts.IndexSet) *Snapshot {
 	s.snapshotMutex.Lock()
 	defer s.snapshotMutex.Unlock()
-	size := s.committed.countRecords()
+	size := s.committed.CountRecords()
 	snapshot := &Snapshot{
 		state: s, version: s.committed, keyQueue: s.committedKeys, size: size, selected: selected,
-		savedRecords: make([]undoList, size/spanSize+1),
+		savedRecords: make([]recordstore.UndoList, size/spanSize+1),
 	}
-	snapshot.savedSet.growSet(size)
+	snapshot.savedSet.GrowSet(size)
 	if selected == nil {
 		snapshot.spanRoots = s.readCommittedSpanRoots()
 	}
 	for index := range s.speculative {
-		snapshot.saveRecords(&s.speculative[index].undo, 0)
+		snapshot.saveRecords(&s.speculative[index].Undo, 0)
 	}
 	s.snapshots = append(s.snapshots, snapshot)
 	return snapshot
@@ -56,25 +60,25 @@ func (s *State) takeSnapshot(selected indexSet) *Snapshot {
 
 // readCommittedSpanRoots takes the speculative blocks out of the state tree, reads it, and puts them back.
 func (s *State) readCommittedSpanRoots() []protocol.Hash {
-	roots := make([]protocol.Hash, s.committed.countRecords()/spanSize)
+	roots := make([]protocol.Hash, s.committed.CountRecords()/spanSize)
 	if len(roots) == 0 {
 		return nil
 	}
 	swapBlock := func(index int) {
-		undo := &s.speculative[index].undo
-		s.accounts.swapRecords(undo, s.selectCoreCount(undo.length))
+		undo := &s.speculative[index].Undo
+		s.accounts.SwapRecords(undo, s.selectCoreCount(undo.Length))
 	}
 	for index := range slices.Backward(s.speculative) {
-		if swapBlock(index); s.speculative[index].isMigration {
-			s.accounts.switchTree()
+		if swapBlock(index); s.speculative[index].IsMigration {
+			s.accounts.SwitchTree()
 		}
 	}
 	for span := range roots {
-		roots[span] = s.accounts.tree.ReadNode(maxChunkLevel, uint64(span))
+		roots[span] = s.accounts.Tree.ReadNode(checkpointio.MaxChunkLevel, uint64(span))
 	}
 	for index := range s.speculative {
-		if s.speculative[index].isMigration {
-			s.accounts.switchTree()
+		if s.speculative[index].IsMigration {
+			s.accounts.SwitchTree()
 		}
 		swapBlock(index)
 	}
@@ -82,28 +86,28 @@ func (s *State) readCommittedSpanRoots() []protocol.Hash {
 }
 
 // saveRecords keeps the earlier values of the records that a block is the first to modify, from firstPosition in undo on.
-func (s *Snapshot) saveRecords(undo *undoLog, firstPosition int) {
-	for entry := range undo.listEntriesFrom(firstPosition) {
-		isHeld := int(entry.index) < s.size && s.getSelectedMask(entry.index/recordsPerPage) != 0
-		if span := int(entry.index / spanSize); isHeld && span >= s.firstSpan && s.savedSet.insertIndex(entry.index) {
-			*s.savedRecords[span].appendEntry() = *entry
-			s.savedCount += 1 + entry.extension.getWeight()
+func (s *Snapshot) saveRecords(undo *recordstore.UndoLog, firstPosition int) {
+	for entry := range undo.ListEntriesFrom(firstPosition) {
+		isHeld := int(entry.Index) < s.size && s.getSelectedMask(entry.Index/recordstore.RecordsPerPage) != 0
+		if span := int(entry.Index / spanSize); isHeld && span >= s.firstSpan && s.savedSet.InsertIndex(entry.Index) {
+			*s.savedRecords[span].AppendEntry() = *entry
+			s.savedCount += 1 + entry.Extension.GetWeight()
 		}
 	}
 }
 
 // saveForSnapshots gives every snapshot the entries that undo has gained since the previous call. It needs snapshotMutex.
-func (s *State) saveForSnapshots(undo *undoLog) {
+func (s *State) saveForSnapshots(undo *recordstore.UndoLog) {
 	for _, snapshot := range s.snapshots {
-		snapshot.saveRecords(undo, undo.savedLength)
+		snapshot.saveRecords(undo, undo.SavedLength)
 	}
-	undo.savedLength = undo.length
+	undo.SavedLength = undo.Length
 }
 
 // runUnlocked releases snapshotMutex in the middle of a block, while read runs. A block that mostly reads pages would otherwise
 // starve the checkpoint that frees its memory.
 func (s *State) runUnlocked(read func()) {
-	s.saveForSnapshots(&s.accounts.undo)
+	s.saveForSnapshots(&s.accounts.Undo)
 	s.snapshotMutex.Unlock()
 	defer s.snapshotMutex.Lock()
 	read()
@@ -140,9 +144,9 @@ func (s *Snapshot) Release() {
 
 func (s *Snapshot) releaseSpans(endSpan int) {
 	for ; s.firstSpan < endSpan; s.firstSpan++ {
-		for entry := range s.savedRecords[s.firstSpan].listEntries() {
-			s.savedCount -= 1 + entry.extension.getWeight()
+		for entry := range s.savedRecords[s.firstSpan].ListEntries() {
+			s.savedCount -= 1 + entry.Extension.GetWeight()
 		}
-		s.savedRecords[s.firstSpan].releasePages()
+		s.savedRecords[s.firstSpan].ReleasePages()
 	}
 }

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
+	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -41,10 +43,11 @@ func (s *Snapshot) encodeAccounts(descriptor *chunkDescriptor, encodeRecords fun
 func (c *spanCopy) encodeChunk(descriptor *chunkDescriptor, encodeRecords func(*spanCopy, uint32, uint32, *codec.Codec)) []byte {
 	var output codec.Codec
 	output.Reset(make([]byte, 0, typicalRecordBytes<<descriptor.level))
-	output.ExtensibleTag(tagChunk, c.isBlinded)
+	output.ExtensibleTag(tagChunk, c.IsBlinded)
 	begin, count := uint32(descriptor.firstIndex%spanSize), uint32(1)<<descriptor.level
-	for index := begin; index < begin+count; index += recordsPerPage {
-		encodeRecords(c, index-index%recordsPerPage, (1<<min(count, recordsPerPage)-1)<<(index%recordsPerPage), &output)
+	for index := begin; index < begin+count; index += recordstore.RecordsPerPage {
+		encodeRecords(c, index-index%recordstore.RecordsPerPage, (1<<min(count,
+			recordstore.RecordsPerPage)-1)<<(index%recordstore.RecordsPerPage), &output)
 	}
 	return output.Buffer()
 }
@@ -61,18 +64,18 @@ func (s *Snapshot) listChunks() []chunkDescriptor {
 // describeSpan appends the chunks of span. It hashes records only if the span is not one chunk.
 func (s *Snapshot) describeSpan(span int) {
 	records := s.copySpan(span, copyLargePages)
-	if selectChunkLevel(&records.recordStore, 0) < maxChunkLevel {
+	if selectChunkLevel(&records.Store, 0) < checkpointio.MaxChunkLevel {
 		spanPool.Put(records)
 		records = s.copySpan(span, copyAllPages)
 	}
 	defer spanPool.Put(records)
-	for index := 0; index < records.size; {
-		descriptor := chunkDescriptor{level: selectChunkLevel(&records.recordStore, index), firstIndex: records.firstLeaf + index}
-		if descriptor.level == maxChunkLevel {
+	for index := 0; index < records.Size; {
+		descriptor := chunkDescriptor{level: selectChunkLevel(&records.Store, index), firstIndex: records.FirstLeaf + index}
+		if descriptor.level == checkpointio.MaxChunkLevel {
 			descriptor.root = s.spanRoots[span]
 		} else {
 			leaves := make([]protocol.Hash, 1<<descriptor.level)
-			records.hashRange(leaves, index)
+			records.HashRange(leaves, index)
 			descriptor.root = protocol.NewTree(leaves).Root
 		}
 		s.chunks = append(s.chunks, descriptor)
@@ -82,22 +85,22 @@ func (s *Snapshot) describeSpan(span int) {
 
 // selectChunkLevel returns the level of the largest subtree at firstIndex that fits MaxChunkBytes. One
 // account always fits: its window holds at most NonceWindow/2 ranges.
-func selectChunkLevel(records *recordStore, firstIndex int) uint8 {
-	for level := uint8(maxChunkLevel); level > 0; level-- {
+func selectChunkLevel(records *recordstore.Store, firstIndex int) uint8 {
+	for level := uint8(checkpointio.MaxChunkLevel); level > 0; level-- {
 		end := firstIndex + 1<<level
-		if firstIndex%(1<<level) == 0 && end <= records.size && estimateChunkBytes(records, firstIndex, end) < MaxChunkBytes {
+		if firstIndex%(1<<level) == 0 && end <= records.Size && estimateChunkBytes(records, firstIndex, end) < MaxChunkBytes {
 			return level
 		}
 	}
 	return 0
 }
 
-func estimateChunkBytes(records *recordStore, firstIndex, end int) int {
+func estimateChunkBytes(records *recordstore.Store, firstIndex, end int) int {
 	byteCount := (end - firstIndex) * maxRecordBytes
 	for index := firstIndex; index < end; index++ {
-		extended := records.readExtension(uint32(index))
-		byteCount += extended.unusedNonces.countRanges() * maxNonceRangeBytes
-		if extended.controls != nil {
+		extended := records.ReadExtension(uint32(index))
+		byteCount += extended.UnusedNonces.CountRanges() * maxNonceRangeBytes
+		if extended.Controls != nil {
 			byteCount += maxControlsBytes
 		}
 	}

@@ -60,53 +60,56 @@ var mutations = []mutation{
 	},
 	{"missing certificates are not served", TagLiveness, "internal/core/consensus/fetch.go", "len(response.Certificates) > 0", "false"},
 	{"block time unchecked", TagFinality, "internal/core/replica/proposal.go", "Add(-protocol.MaxClockDrift)", "Add(-time.Hour)"},
-	{"skipped cursor check", TagExactlyOnce, "internal/core/ledger/slices.go", "creditedCount := channel.Inbox.Size - slice.FirstIndex",
+	{"skipped cursor check", TagExactlyOnce, "internal/core/ledger/execution/slices.go",
+		"creditedCount := channel.Inbox.Size - slice.FirstIndex",
 		"if len(slice.Entries) > 0 {\nreturn v.Inboxes[source], nil\n}\ncreditedCount := channel.Inbox.Size - slice.FirstIndex"},
-	{"slice certificate unchecked", TagExactlyOnce, "internal/core/ledger/slices.go", "findInvalid(batch.items)", "findInvalid(nil)"},
+	{"slice certificate unchecked", TagExactlyOnce, "internal/core/ledger/execution/slices.go",
+		"findInvalid(batch.items)", "findInvalid(nil)"},
 	{
-		"outbox released before the credit", TagExactlyOnce, "internal/core/ledger/slices.go",
+		"outbox released before the credit", TagExactlyOnce, "internal/core/ledger/execution/slices.go",
 		"max(channel.Acknowledged, slice.Channel.Channel.Inbox.Size)", "channel.Outbox.Size",
 	},
 	{
-		"nonce not recorded", TagExactlyOnce, "internal/core/ledger/transactions.go",
-		"e.accounts.useNonce(senderIndex, transaction.Nonce)", "protocol.NonceRanges(nil)",
+		"nonce not recorded", TagExactlyOnce, "internal/core/ledger/execution/transactions.go",
+		"e.accounts.UseNonce(senderIndex, transaction.Nonce)", "protocol.NonceRanges(nil)",
 	},
 	{
-		"stale point unchecked", TagExactlyOnce, "internal/core/ledger/authorization.go",
-		"transaction.KeyPoint < keyCount-a.recentKeys.countKeys(senderIndex)", "keyCount < 0",
+		"stale point unchecked", TagExactlyOnce, "internal/core/ledger/execution/authorization.go",
+		"transaction.KeyPoint < keyCount-a.RecentKeys.CountKeys(senderIndex)", "keyCount < 0",
 	},
 	{
-		"stale point off by one", TagExactlyOnce, "internal/core/ledger/authorization.go",
+		"stale point off by one", TagExactlyOnce, "internal/core/ledger/execution/authorization.go",
 		"transaction.KeyPoint < keyCount-", "transaction.KeyPoint+1 < keyCount-",
 	},
 	{
-		"recent keys lost in a rollback", TagExactlyOnce, "internal/core/ledger/recent_keys.go",
-		"r.queue = change.parent", "lostCount := min(change.forgottenCount, len(change.parent))\n" +
+		"recent keys lost in a rollback", TagExactlyOnce, "internal/core/ledger/recentkeys/recent_keys.go",
+		"r.Queue = change.parent", "lostCount := min(change.forgottenCount, len(change.parent))\n" +
 			"r.visitKeys(change.parent[:lostCount], 0, r.deleteKey)\n" +
-			"r.firstSequence, r.queue = r.firstSequence+uint32(lostCount*r.segmentLength), change.parent[lostCount:]",
+			"r.firstSequence, r.Queue = r.firstSequence+uint32(lostCount*r.segmentLength), change.parent[lostCount:]",
 	},
 	{
 		"recent keys lost in a snapshot", TagExactlyOnce, "internal/core/ledger/manifest.go",
-		"newRecentKeys(genesis, m.keyQueue)", "newRecentKeys(genesis, nil)",
+		"recentkeys.NewIndex(genesis, m.keyQueue)", "recentkeys.NewIndex(genesis, nil)",
 	},
 	{
 		"key conflict reported as not executed", TagExactlyOnce, "lightclient/result.go",
 		"if transaction.PaymentKey.IsZero() {", "if true {",
 	},
-	{"frozen account pays", TagExactlyOnce, "internal/core/ledger/controls.go", "return ErrFrozen", "return nil"},
-	{"limit ignores amounts", TagExactlyOnce, "internal/core/ledger/controls.go", "controls.RecordSpending(blockTime, amount)", ""},
+	{"frozen account pays", TagExactlyOnce, "internal/core/ledger/execution/controls.go", "return ErrFrozen", "return nil"},
+	{"limit ignores amounts", TagExactlyOnce, "internal/core/ledger/execution/controls.go",
+		"controls.RecordSpending(blockTime, amount)", ""},
 	{
-		"operating key replaces itself", TagExactlyOnce, "internal/core/ledger/controls.go",
+		"operating key replaces itself", TagExactlyOnce, "internal/core/ledger/execution/controls.go",
 		"case kind == protocol.KindSetAccountKeys, kind", "case kind",
 	},
 	{
-		"change of keys resets the day's count", TagExactlyOnce, "internal/core/ledger/controls.go",
+		"change of keys resets the day's count", TagExactlyOnce, "internal/core/ledger/execution/controls.go",
 		"controls.Quorum, controls.DailyLimit = settings.Quorum, settings.DailyLimit",
 		"controls.Quorum, controls.DailyLimit, controls.Spent = settings.Quorum, settings.DailyLimit, 0",
 	},
 	{"allowance ignores a new day", TagExactlyOnce, "protocol/controls.go", "if computeDay(blockTime) != s.Day {", "if false {"},
 	{"spending carries into a new day", TagExactlyOnce, "protocol/controls.go", "s.Day, s.Spent = day, 0", "s.Day = day"},
-	{"order replayed", TagExactlyOnce, "internal/core/ledger/controls.go", "order.Nonce != controls.OrderCount+1", "false"},
+	{"order replayed", TagExactlyOnce, "internal/core/ledger/execution/controls.go", "order.Nonce != controls.OrderCount+1", "false"},
 	{"wallet ignores its checkpoint", TagLightClient, "lightclient/balance.go", "case checkpoint.Height == 0:", "case true:"},
 	{
 		"account proof for any address", TagLightClient, "protocol/account.go",

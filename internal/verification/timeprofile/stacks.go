@@ -42,6 +42,7 @@ func (u *usage) printCPUShares(ctx context.Context) error {
 	for sample := range strings.SplitSeq(strings.TrimSpace(string(output)), "\n\n") {
 		header, stack, _ := strings.Cut(sample, "\n")
 		stack = strings.ReplaceAll(stack, "core/ledger.CatchUnreadableState", "") // It is the caller of every task of a node.
+		stack = strings.ReplaceAll(stack, "core/ledger/checkpointio.CatchUnreadableState", "")
 		role := "rest"
 		switch pid, _ := strconv.Atoi(strings.TrimSpace(header)); {
 		case pid == 0:

@@ -3,6 +3,9 @@ package prefetch
 
 import "unsafe"
 
+// BatchSize is the number of transactions, credits or keys whose cache misses overlap.
+const BatchSize = 16
+
 // Value prefetches all cache lines of the value at pointer.
 func Value[T any](pointer *T) { prefetchRange(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) }
 

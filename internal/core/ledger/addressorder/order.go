@@ -1,0 +1,190 @@
+package addressorder
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/nalora/nalora/internal/core/ledger/parallel"
+	"github.com/nalora/nalora/protocol"
+)
+
+// Entry is the position of one leaf in the list that is sorted by address hash. It holds only the first
+// 64 bits of that hash, in two halves so that it has no padding. Finding many addresses with one prefix is infeasible.
+type Entry struct {
+	prefixHigh, prefixLow uint32
+	Index                 uint32
+}
+
+// NewEntry returns the entry of the record at index.
+func NewEntry(addressHash *protocol.Hash, index uint32) Entry {
+	return Entry{
+		prefixHigh: binary.BigEndian.Uint32(addressHash[:]),
+		prefixLow:  binary.BigEndian.Uint32(addressHash[4:]),
+		Index:      index,
+	}
+}
+
+// GetPrefix returns the first 64 bits of the address hash.
+func (e Entry) GetPrefix() uint64 { return uint64(e.prefixHigh)<<32 | uint64(e.prefixLow) }
+
+func (e Entry) isBefore(other Entry) bool {
+	return e.GetPrefix() < other.GetPrefix() || (e.GetPrefix() == other.GetPrefix() && e.Index < other.Index)
+}
+
+// GetSuccessor returns the lowest possible entry after e.
+func (e Entry) GetSuccessor() Entry {
+	return Entry{e.prefixHigh, e.prefixLow, e.Index + 1}
+}
+
+// SortPrefixes returns an entry for each of prefixes, in the order of Entry.isBefore. Hashes are evenly distributed,
+// so a counting sort by their first bits leaves only short runs to the comparison sort.
+func SortPrefixes(prefixes []uint64, coreCount int) []Entry {
+	shift := 64 - bits.Len(uint(len(prefixes)/16))
+	ends := make([]uint32, 1<<(64-shift)+1) // Until the entries are placed, ends[run] is the start of run.
+	for _, prefix := range prefixes {
+		ends[prefix>>shift+1]++
+	}
+	for run := 1; run < len(ends); run++ {
+		ends[run] += ends[run-1]
+	}
+	entries := make([]Entry, len(prefixes))
+	for index, prefix := range prefixes {
+		entries[ends[prefix>>shift]] = Entry{prefixHigh: uint32(prefix >> 32), prefixLow: uint32(prefix), Index: uint32(index)}
+		ends[prefix>>shift]++
+	}
+	bounds := append([]uint32{0}, ends...)
+	parallel.RunRanges(coreCount, len(ends), 1024, func(begin, end int) {
+		for run := begin; run < end; run++ {
+			slices.SortStableFunc(entries[bounds[run]:bounds[run+1]], func(first, second Entry) int {
+				return cmp.Compare(first.GetPrefix(), second.GetPrefix())
+			})
+		}
+	})
+	return entries
+}
+
+// SortAddresses returns an entry for each of addressHashes, in ascending order of the whole hashes.
+func SortAddresses(addressHashes []protocol.Hash, coreCount int) []Entry {
+	prefixes := make([]uint64, len(addressHashes))
+	for index := range addressHashes {
+		prefixes[index] = binary.BigEndian.Uint64(addressHashes[index][:])
+	}
+	entries := SortPrefixes(prefixes, coreCount)
+	for begin, end := 0, 1; begin < len(entries); begin, end = end, end+1 {
+		for end < len(entries) && entries[end].GetPrefix() == entries[begin].GetPrefix() {
+			end++
+		}
+		if end-begin > 1 {
+			slices.SortFunc(entries[begin:end], func(first, second Entry) int {
+				return bytes.Compare(addressHashes[first.Index][:], addressHashes[second.Index][:])
+			})
+		}
+	}
+	return entries
+}
+
+// Order finds the links of protocol.AccountLink, and the accounts that are absent from memory.
+type Order struct {
+	Runs    []FrozenRun // Oldest first. They hold only committed accounts.
+	Created *btree.BTreeG[Entry]
+}
+
+// FrozenRun is an immutable run with the records from the previous run's EndIndex up to its own.
+type FrozenRun struct {
+	Run
+	EndIndex int
+}
+
+// NewEntryTree returns an empty mutable Run.
+func NewEntryTree() *btree.BTreeG[Entry] {
+	return btree.NewBTreeGOptions(Entry.isBefore, btree.Options{NoLocks: true})
+}
+
+// NewOrder takes ownership of sorted, which holds the last records of a state with size records.
+func NewOrder(sorted []Entry, size int) Order {
+	return Order{[]FrozenRun{{SliceRun(sorted), size}}, NewEntryTree()}
+}
+
+// ReplaceRuns substitutes merged for the runs that it has been merged from.
+func (o *Order) ReplaceRuns(merged FrozenRun) {
+	runs := []FrozenRun{merged}
+	for _, run := range o.Runs {
+		if run.EndIndex > merged.EndIndex {
+			runs = append(runs, run)
+		}
+	}
+	o.Runs = runs
+}
+
+// ListCandidates returns the indexes of the entries with the prefix of addressHash.
+func (o *Order) ListCandidates(addressHash *protocol.Hash) (indexes []uint32) {
+	pivot := NewEntry(addressHash, 0)
+	o.visitRuns(Run.Ascend, pivot, func(entry Entry) bool {
+		if entry.GetPrefix() != pivot.GetPrefix() {
+			return false
+		}
+		indexes = append(indexes, entry.Index)
+		return true
+	})
+	return indexes
+}
+
+// visitRuns calls a method of Run on each run and on created.
+func (o *Order) visitRuns(method func(Run, Entry, func(Entry) bool), pivot Entry, visit func(Entry) bool) {
+	for _, run := range o.Runs {
+		method(run.Run, pivot, visit)
+	}
+	method(o.Created, pivot, visit)
+}
+
+// ListNeighbors returns the indexes of the entries with the prefix of addressHash, and with the nearest
+// prefix on either side.
+func (o *Order) ListNeighbors(addressHash *protocol.Hash) []uint32 {
+	pivot := NewEntry(addressHash, 0)
+	below, above := nearestEntries{pivot: pivot.GetPrefix()}, nearestEntries{pivot: pivot.GetPrefix()}
+	o.visitRuns(Run.Descend, pivot, below.addEntry)
+	o.visitRuns(Run.Ascend, pivot, above.addEntry)
+	return slices.Concat(below.nearest, below.equal, above.equal, above.nearest)
+}
+
+// nearestEntries collects, on one side of a prefix, the indexes of the entries with that prefix and with the nearest other one.
+type nearestEntries struct {
+	pivot, distance uint64
+	equal, nearest  []uint32
+}
+
+// AddEntry reports false if entry is farther from the pivot than one that was added before.
+func (n *nearestEntries) addEntry(entry Entry) bool {
+	switch distance := max(entry.GetPrefix(), n.pivot) - min(entry.GetPrefix(), n.pivot); {
+	case distance == 0:
+		n.equal = append(n.equal, entry.Index)
+	case n.distance == 0 || distance < n.distance:
+		n.distance, n.nearest = distance, append(n.nearest[:0], entry.Index)
+	case distance == n.distance:
+		n.nearest = append(n.nearest, entry.Index)
+	default:
+		return false
+	}
+	return true
+}
+
+// SelectLink returns the link that starts at addressHash or whose interval contains it, and its leaf index. neighbors is
+// the result of ListNeighbors, and neighborHashes that of ListLinkStarts for them.
+func SelectLink(addressHash *protocol.Hash, neighbors []uint32, neighborHashes []protocol.Hash) (link protocol.AccountLink, index uint32) {
+	for position, hash := range neighborHashes {
+		switch {
+		case bytes.Compare(hash[:], addressHash[:]) > 0:
+			if link.NextHash.IsZero() || bytes.Compare(hash[:], link.NextHash[:]) < 0 {
+				link.NextHash = hash
+			}
+		case bytes.Compare(hash[:], link.AddressHash[:]) >= 0:
+			link.AddressHash, index = hash, neighbors[position]
+		}
+	}
+	return link, index
+}

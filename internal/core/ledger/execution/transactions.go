@@ -1,0 +1,166 @@
+package execution
+
+import (
+	"slices"
+
+	"github.com/nalora/nalora/internal/core/ledger/prefetch"
+	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
+	"github.com/nalora/nalora/internal/core/ledger/recordstore"
+	"github.com/nalora/nalora/protocol"
+)
+
+// VerifiesSignatures reports whether transactions of kind count against protocol.MaxBlockStakingOperations.
+func VerifiesSignatures(kind protocol.TransactionKind) bool {
+	return kind.IsStaking() || kind == protocol.KindOrder
+}
+
+// exceedsBlockLimit reports whether transaction needs a kind of work of which the block has done its maximum.
+func (e *execution) exceedsBlockLimit(senderIndex uint32, transaction *protocol.Transaction) bool {
+	return (e.stakingCount == protocol.MaxBlockStakingOperations && VerifiesSignatures(transaction.Kind)) ||
+		(e.voidedRangeCount >= protocol.MaxBlockVoidedRanges && transaction.PaymentKey.IsZero() &&
+			e.accounts.ReadExtension(senderIndex).UnusedNonces.IsVoidedBy(transaction.Nonce))
+}
+
+func (e *execution) executeTransactions(candidates []*protocol.Transaction) {
+	for round := range slices.Chunk(candidates, e.accounts.GetRoundLength()) {
+		e.extendRound(len(round))
+		e.executeRound(round, len(candidates))
+	}
+}
+
+// executeRound executes some of the block's candidateCount transactions.
+func (e *execution) executeRound(candidates []*protocol.Transaction, candidateCount int) {
+	body := &e.Result.Block.Body
+	checker := Authorizer{
+		Accounts: e.accounts, RecentKeys: e.recentKeys, Parent: e.parent, BlockTime: e.Version.Header.Time, isVersion1: body.IsVersion1,
+	}
+	e.accounts.LoadParties(candidates, checker.AuthorizeTransaction)
+	for position, transaction := range candidates {
+		if position%prefetch.BatchSize == 0 {
+			e.prefetchTransactions(candidates, position)
+		}
+		senderIndex, err := checker.AuthorizeTransaction(transaction)
+		if err == nil && e.exceedsBlockLimit(senderIndex, transaction) {
+			err = ErrBlockLimit
+		}
+		if err != nil {
+			e.Result.Skipped = append(e.Result.Skipped, Skip{transaction.ID, err})
+			continue
+		}
+		if body.Transactions == nil {
+			body.Transactions = make([]*protocol.Transaction, 0, candidateCount)
+		}
+		body.Transactions = append(body.Transactions, transaction)
+		e.transactionIDs = append(e.transactionIDs, transaction.ID[:]...)
+		e.executeTransaction(senderIndex, transaction)
+	}
+}
+
+// consumeIdentity uses the payment key of transaction, or without one its nonce, and returns the nonce of its receipts.
+func (e *execution) consumeIdentity(senderIndex uint32, transaction *protocol.Transaction) (nonce uint64) {
+	if !transaction.PaymentKey.IsZero() {
+		e.recentKeys.AddKey(recentkeys.Key{PaymentKey: transaction.PaymentKey, AccountIndex: senderIndex})
+		keys := &e.accounts.ModifyRecord(senderIndex).PaymentKeys
+		keys.Count++ // The receiptLog computes the hash.
+		return protocol.KeyedNonceBase + keys.Count
+	}
+	if voided := e.accounts.UseNonce(senderIndex, transaction.Nonce); len(voided) > 0 {
+		e.Receipts.appendReceipt(senderIndex, protocol.ReceiptVoid).Voided = voided
+		e.voidedRangeCount += len(voided)
+	}
+	return transaction.Nonce
+}
+
+func (e *execution) executeTransaction(senderIndex uint32, transaction *protocol.Transaction) {
+	sender := e.accounts.ModifyRecord(senderIndex)
+	fee := computeFee(e.parent, sender, transaction)
+	nonce := e.consumeIdentity(senderIndex, transaction)
+	sender.Balance -= fee
+	e.fees += fee
+	if VerifiesSignatures(transaction.Kind) && sender.Balance >= transaction.GetDebitAmount() {
+		e.stakingCount++
+	}
+
+	receipt := e.Receipts.appendReceipt(senderIndex, protocol.ReceiptDebit)
+	describeDebit(receipt, transaction, nonce, fee)
+	if sender.HasExtension && e.accounts.ReadExtension(senderIndex).Controls.HasQuorum() {
+		receipt.Reason = e.applyLimited(senderIndex, transaction, receipt)
+	} else {
+		receipt.Reason = e.applyOperation(senderIndex, transaction, receipt)
+	}
+	if receipt.Reason != protocol.ReasonNone {
+		receipt.Kind = protocol.ReceiptRejected
+		return
+	}
+	e.completeDebit(sender, transaction, nonce)
+	if followUp := e.followUp; followUp != nil {
+		e.followUp = nil
+		followUp()
+	}
+}
+
+func describeDebit(debit *protocol.Receipt, transaction *protocol.Transaction, nonce, fee uint64) {
+	debit.Operation = transaction.Kind
+	debit.TransactionID = transaction.ID
+	debit.Counterparty = transaction.Recipient
+	debit.Nonce, debit.Amount, debit.Fee = nonce, transaction.GetDebitAmount(), fee
+	debit.PaymentKey = transaction.PaymentKey
+	if transaction.Kind.HasReference() {
+		debit.Reference = transaction.Payload
+	}
+}
+
+// completeDebit follows the receipt of a successful transaction. It takes the amount, and credits a recipient on this shard.
+func (e *execution) completeDebit(sender *recordstore.Record, transaction *protocol.Transaction, nonce uint64) {
+	sender.Balance -= transaction.GetDebitAmount()
+	if transaction.Kind == protocol.KindTransfer && transaction.Recipient.Shard == e.accounts.Shard {
+		entry := newOutboxEntry(transaction, nonce)
+		e.creditTransfer(&entry)
+	}
+}
+
+// applyOperation checks the funds, performs the part of transaction that depends on its kind, and completes debit. It
+// appends no receipt.
+func (e *execution) applyOperation(
+	senderIndex uint32, transaction *protocol.Transaction, debit *protocol.Receipt,
+) protocol.RejectionReason {
+	if e.accounts.GetRecord(senderIndex).Balance < debit.Amount {
+		return protocol.ReasonInsufficientFunds
+	}
+	switch transaction.Kind {
+	case protocol.KindTransfer:
+		if transaction.Recipient.Shard != e.accounts.Shard {
+			return e.appendOutboxEntry(transaction, debit)
+		}
+	case protocol.KindCancel:
+		debit.Kind = protocol.ReceiptCancelled
+	case protocol.KindImport:
+		debit.Kind, debit.Amount, debit.ImportedNonce = protocol.ReceiptImported, transaction.Amount, transaction.Nonce
+	case protocol.KindSetAccountKeys, protocol.KindSetQuorum:
+		e.setKeys(senderIndex, &transaction.TransactionContent)
+	case protocol.KindResolution, protocol.KindRedeem:
+		return e.applyResolution(senderIndex, transaction, debit)
+	case protocol.KindOrder:
+		return e.applyOrder(transaction.Payload)
+	default:
+		return e.staking.ApplyTransaction(&transaction.TransactionContent)
+	}
+	return protocol.ReasonNone
+}
+
+func newOutboxEntry(transaction *protocol.Transaction, nonce uint64) protocol.OutboxEntry {
+	return protocol.OutboxEntry{
+		TransactionID: transaction.ID, Sender: transaction.Sender, Recipient: transaction.Recipient,
+		Nonce: nonce, Amount: transaction.Amount, Reference: transaction.Payload,
+	}
+}
+
+// creditTransfer pays a debited transfer to its recipient, and returns the new receipt.
+func (e *execution) creditTransfer(entry *protocol.OutboxEntry) *protocol.Receipt {
+	receipt := e.creditAccount(&entry.Recipient, protocol.ReceiptCredit, entry.Amount)
+	receipt.TransactionID = entry.TransactionID
+	receipt.Counterparty = entry.Sender
+	receipt.Nonce = entry.Nonce
+	receipt.Reference = entry.Reference
+	return receipt
+}

@@ -1,0 +1,2 @@
+// Package nonceset holds the unused nonces of one account, and their hash.
+package nonceset
