@@ -60,8 +60,9 @@ type gatewayFault struct {
 	archiveDelay        time.Duration
 	censoredNonce       uint64 // If not 0, a transaction with this nonce gets no result, and does not enter the pool.
 	refusesWatches      bool
-	claimsResumption    bool // Responds to a watch at once, with status 200.
-	claimsArchive       bool // Refuses every element of a request with skip_archive, and withholds the results of any other.
+	claimsResumption    bool      // Responds to a watch at once, with status 200.
+	claimsArchive       bool      // Refuses every element of a request with skip_archive, and withholds the results of any other.
+	keyLink             *mockLink // If not nil, it carries each page of payment keys.
 	alterKeys           func([]byte) []byte
 	alterProof          func(*api.ProvenReceipts)
 	selectEntries       func([]receiptLocation) []receiptLocation

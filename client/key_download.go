@@ -33,6 +33,7 @@ type keyDownload struct {
 	start, target protocol.KeyChain
 
 	receivedCount atomic.Uint64 // From all gateways, since the last check of the rate.
+	scheduler     downloadScheduler
 }
 
 // fetchFromAny returns the keys of the first gateway that supplies the true ones.
@@ -57,31 +58,42 @@ func (d *keyDownload) fetchFromAny(ctx context.Context, connections []*connectio
 }
 
 type keyPage struct {
-	keys []protocol.PaymentKey
-	err  error
+	keys    []protocol.PaymentKey
+	latency time.Duration
+	err     error
 }
 
 func (d *keyDownload) fetchPages(ctx context.Context, source *lightclient.Gateway, builder *keyindex.Builder) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	attempt := d.scheduler.addAttempt(d.target.Count - d.start.Count)
+	defer d.scheduler.removeAttempt(attempt)
 	var requested []chan keyPage
-	for nextCount := d.start.Count; nextCount < d.target.Count || len(requested) > 0; requested = requested[1:] {
-		for nextCount < d.target.Count && len(requested) <= prefetchedKeyPages {
-			result, afterCount, count := make(chan keyPage, 1), nextCount, min(api.MaxPageKeys, d.target.Count-nextCount)
+	for nextCount := d.start.Count; nextCount < d.target.Count || len(requested) > 0; {
+		for nextCount < d.target.Count && len(requested) <= prefetchedKeyPages && d.scheduler.canRequestPage(attempt) {
+			result, afterCount, count := make(chan keyPage, 1), nextCount, min(attempt.pageKeyCount, d.target.Count-nextCount)
 			requested, nextCount = append(requested, result), nextCount+count
 			go func() {
+				startedAt := time.Now()
 				keys, err := d.fetchPage(ctx, source, afterCount, int(count))
-				result <- keyPage{keys, err}
+				result <- keyPage{keys, time.Since(startedAt), err}
 			}()
 		}
+		if len(requested) == 0 {
+			if !failover.Sleep(ctx, pausedAttemptInterval) {
+				return context.Cause(ctx)
+			}
+			continue
+		}
 		page := <-requested[0]
-		if page.err != nil {
+		if requested = requested[1:]; page.err != nil {
 			return page.err
 		}
 		if err := builder.AddKeys(page.keys); err != nil {
 			return err
 		}
 		d.receivedCount.Add(uint64(len(page.keys)))
+		d.scheduler.recordPage(attempt, uint64(len(page.keys)), page.latency)
 	}
 	return nil
 }

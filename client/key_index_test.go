@@ -166,3 +166,22 @@ func TestHostNeedsNoGatewayForTheKeyOfItsOwnLastPayment(t *testing.T) {
 		n.requireUsedKeys(directory, 3)
 	})
 }
+
+func TestKeysArriveAtTheRateOfTheLinkOrOfTheFastestGateway(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		const keyCount, keyBytes, bytesPerSecond = 30_000, 16, 32_000
+		n.useKeys(0, keyCount)
+		fast, slow := gatewayFault{keyLink: newMockLink(bytesPerSecond)}, gatewayFault{keyLink: newMockLink(bytesPerSecond * 3 / 4)}
+		n.setFaults(fast, fast, fast)
+		startedAt := time.Now()
+		require.Less(t, n.requireUsedKeys(t.TempDir(), keyCount), int64(keyCount*3/2))
+		require.Less(t, time.Since(startedAt), keyCount*keyBytes/bytesPerSecond*time.Second*3/2)
+
+		n.setFaults(slow, gatewayFault{}, slow)
+		for range 4 { // The order of the gateways is random.
+			startedAt = time.Now()
+			n.requireUsedKeys(t.TempDir(), keyCount)
+			require.Less(t, time.Since(startedAt), 5*time.Second)
+		}
+	})
+}

@@ -62,8 +62,33 @@ func (g *mockGateway) ListPaymentKeys(ctx context.Context, request *api.ListPaym
 	if fault.alterKeys != nil {
 		response.PaymentKeys = fault.alterKeys(response.GetPaymentKeys())
 	}
-	time.Sleep(fault.keyDelay)
+	if time.Sleep(fault.keyDelay); fault.keyLink != nil {
+		return response, fault.keyLink.transmitPage(ctx, len(response.GetPaymentKeys()))
+	}
 	return response, nil
+}
+
+// mockLink shares a byte rate equally between the pages in transit.
+type mockLink struct {
+	bytesPerSecond int
+	slot           chan struct{}
+}
+
+func newMockLink(bytesPerSecond int) *mockLink {
+	return &mockLink{bytesPerSecond, make(chan struct{}, 1)}
+}
+
+// transmitPage fails after a gateway's write timeout of 10 s.
+func (l *mockLink) transmitPage(ctx context.Context, byteCount int) error {
+	const packetBytes = 1024
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	for ; byteCount > 0 && ctx.Err() == nil; byteCount -= packetBytes {
+		l.slot <- struct{}{}
+		time.Sleep(packetBytes * time.Second / time.Duration(l.bytesPerSecond))
+		<-l.slot
+	}
+	return ctx.Err()
 }
 
 func (g *mockGateway) GetTariff(ctx context.Context, _ *api.GetTariffRequest) (*api.GetTariffResponse, error) {

@@ -1,0 +1,16 @@
+# Downloading an account's keys over a slow link
+
+**Problem.** With 200,000 keys (3.2 MB) and 2 Mbit/s, a new host could not pay. It requested three pages of 1 MiB, took the low rate for a slow gateway, and asked the other two as well.
+Nine pages shared the link, each outlasted the gateway's write timeout of 10 s, and each retry did the same.
+
+| Option | Result |
+| --- | --- |
+| Smaller fixed pages | Not built: three attempts still share the link, and round trips limit a fast one. |
+| Cancel a hedge that adds no throughput | Not built: only the last key exposes a lying gateway, and the honest one would start again. |
+| **Size pages by their latency, and pause every attempt but the one expected to finish first** | Chosen |
+
+A first page of 4,096 keys made a mock link of 256 kbit/s carry 45,360 keys for 30,000, because the first attempt has no measured rate until that page arrives. It is now 2,048.
+
+Unverified keys are not stored, so a download must fit one command's `--timeout`.
+
+A random key needs no download, but a stored key count that other hosts had made stale caused one. The commands now read the count before they generate a key.
