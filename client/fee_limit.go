@@ -76,3 +76,8 @@ func (c *Client) findDefaultFeeLimit(ctx context.Context, start callStart) (uint
 	}
 	return 0, nil
 }
+
+// FindFeeLimit returns the fee limit of a payment without Payment.MaxFee under ctx, for a caller that shows it first.
+func (a *Account) FindFeeLimit(ctx context.Context) (uint64, error) {
+	return a.client.findDefaultFeeLimit(ctx, a.findCallStart(ctx))
+}

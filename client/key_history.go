@@ -64,14 +64,23 @@ func (h *keyHistory) takeGeneratedKey(key string) (point uint64, isGenerated boo
 	return point, isGenerated
 }
 
+// RefreshKeyCount reads the account's state, so that the next GenerateKey needs none of its history even if other hosts have paid
+// since this one last did.
+func (a *Account) RefreshKeyCount(ctx context.Context) error {
+	if _, err := acceptStale(a.GetBalance(ctx)); err != nil {
+		return fmt.Errorf("read the account's key count: %w", err)
+	}
+	return nil
+}
+
 // GenerateKey returns a random key for a payment that has no name of its own. Store or show it before paying, so
 // that the payment can be repeated. Its first use through this Account needs none of the account's history.
 func (a *Account) GenerateKey(ctx context.Context) (string, error) {
 	h := &a.keys
 	a.loadSigningState()
 	if _, hasCount := h.getCount(); !hasCount {
-		if _, err := acceptStale(a.GetBalance(ctx)); err != nil {
-			return "", fmt.Errorf("read the account's key count: %w", err)
+		if err := a.RefreshKeyCount(ctx); err != nil {
+			return "", err
 		}
 	}
 	key := rand.Text()

@@ -18,6 +18,9 @@ import (
 // otherwise wait for every gateway, also for a frozen one.
 const absenceProofDelay = 1500 * time.Millisecond
 
+// ErrUnrelatedTransaction means that a transaction has a receipt, but not for the account that looked it up. It wraps ErrNotFound.
+var ErrUnrelatedTransaction = fmt.Errorf("%w for this account", ErrNotFound)
+
 // LookUpID returns the verified state of the transaction id, given the shard of its sender or of its
 // recipient. On the recipient's shard the Result has only a Credit. The error wraps ErrNotFound if no
 // gateway has a receipt. The transaction can be between any two accounts: see Account.LookUpID.
@@ -35,7 +38,7 @@ func (a *Account) LookUpID(ctx context.Context, id protocol.Hash) (Result, error
 	result, err := a.client.LookUpID(ctx, a.config.Address.Shard, id)
 	if receipt := cmp.Or(result.Receipt, result.Credit); err == nil && receipt.Account != a.config.Address &&
 		(receipt.Counterparty != a.config.Address || result.Status != StatusSettled) {
-		err = fmt.Errorf("%w: transaction %s is not from %s and has not paid it", ErrNotFound, id, a.config.Address)
+		err = fmt.Errorf("%w: transaction %s is not from %s and has not paid it", ErrUnrelatedTransaction, id, a.config.Address)
 		return Result{ID: id, Status: StatusUnknown, Err: err}, err
 	}
 	return result, err

@@ -4,12 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/cli/wallet/jsonview"
-	"github.com/nalora/nalora/internal/cli/wallet/proxy"
-	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -44,34 +41,38 @@ var rejectionCauses = map[protocol.RejectionReason]string{
 	protocol.ReasonUnpayableFee:     "the new fee exceeds the balance of --wallet, and a correction would cost that fee; check --fee",
 }
 
-// announceOperation returns the command's --key, if it has one, or else a new key. It shows the key before anything is signed, so
-// that a command that is killed can be repeated or cancelled.
-func announceOperation(ctx context.Context, run walletRun, operation protocol.Operation) (key string, err error) {
-	if flag := run.command.Flags().Lookup("key"); flag != nil && flag.Changed {
-		key = flag.Value.String()
-		err = proxy.NewRequestKey(key).Check(ctx, run.account)
-	} else {
-		key, err = run.account.GenerateKey(ctx)
-		for client.IsOutage(err) && failover.Sleep(ctx, time.Second) {
-			key, err = run.account.GenerateKey(ctx)
-		}
-	}
-	if err == nil {
-		_, err = fmt.Fprintf(run.command.ErrOrStderr(), "Sending the %s as %s.\n", operation.Kind,
-			formatIdentityFlag(client.Result{Key: key}))
-	}
-	return key, err
-}
-
-// executeOperation prints the result of operation, and returns an error unless it is settled.
+// executeOperation prints the result of operation, and returns an error unless it is settled. Without a --key, it resumes an equal
+// operation that has no reported result.
 func executeOperation(ctx context.Context, run walletRun, operation protocol.Operation, nextStep string) error {
 	ctx = run.account.StartCall(ctx)
-	key, err := announceOperation(ctx, run, operation)
-	if err != nil {
+	var key string
+	if flag := run.command.Flags().Lookup("key"); flag != nil && flag.Changed {
+		key = flag.Value.String()
+		if err := checkNamedKey(ctx, run, key); err != nil {
+			return err
+		}
+	} else {
+		pending, err := openPendingPayment(ctx, run,
+			protocol.TransactionContent{Kind: operation.Kind, Amount: operation.Amount, Payload: operation.Payload})
+		if err != nil {
+			return err
+		}
+		defer pending.close()
+		key = pending.Key
+	}
+	// With the key, a command that is killed can be repeated or cancelled on another host.
+	identity := formatIdentityFlag(client.Result{Key: key})
+	if _, err := fmt.Fprintf(run.command.ErrOrStderr(), "Sending the %s as %s.\n", operation.Kind, identity); err != nil {
 		return err
 	}
 	result, err := run.account.ExecuteKeyedOperation(ctx, key, operation)
 	output := jsonview.NewResult(result)
+	reportResult := func(format string, values ...any) error {
+		if err := printResult(run.command, output, format, values...); err != nil {
+			return err
+		}
+		return removePendingRecord(run, result)
+	}
 	switch {
 	case canFollowExecution(result):
 		err, result.Status = explainUndecidedResolution(ctx, run, operation, result.Receipt), client.StatusUnknown
@@ -82,7 +83,7 @@ func executeOperation(ctx context.Context, run walletRun, operation protocol.Ope
 		if operation.Amount > 0 {
 			cost = fmt.Sprintf("an amount of %s and %s", currency.FormatAmount(operation.Amount), cost)
 		}
-		return printResult(run.command, output, "Transaction %s is final, with %s. %s", result.ID, cost, nextStep)
+		return reportResult("Transaction %s is final, with %s. %s", result.ID, cost, nextStep)
 	case result.ID == protocol.Hash{}:
 		return err // Nothing was signed.
 	case errors.Is(err, client.ErrUnknownPayload), result.Status == client.StatusConflict:
@@ -95,5 +96,5 @@ func executeOperation(ctx context.Context, run walletRun, operation protocol.Ope
 		err = fmt.Errorf("no final result, so it may still execute; run 'nalora wallet cancel --key %s' before you repeat it: %w",
 			result.Key, err)
 	}
-	return errors.Join(printResult(run.command, output, "Transaction %s is %s.", result.ID, result.Status), err)
+	return errors.Join(reportResult("Transaction %s is %s.", result.ID, result.Status), err)
 }

@@ -60,11 +60,14 @@ func formatIdentityFlag(result client.Result) string {
 }
 
 // reportSettlement prints result, and returns an error unless it has the status expected.
-func reportSettlement(command *cobra.Command, currency protocol.Currency, result client.Result, expected client.Status) error {
+func reportSettlement(run walletRun, currency protocol.Currency, result client.Result, expected client.Status) error {
 	if result.ID == (protocol.Hash{}) {
 		return result.Err // Nothing was signed.
 	}
-	if err := printTransferResult(command, currency, result); err != nil || result.Status == expected {
+	if err := printTransferResult(run.command, currency, result); err != nil {
+		return err
+	}
+	if err := removePendingRecord(run, result); err != nil || result.Status == expected {
 		return err
 	}
 	switch {
@@ -123,22 +126,26 @@ func addPaymentFlags(command *cobra.Command) func(arguments []string) (client.Pa
 	}
 }
 
-// announcePayment fixes the fee limit and the key of payment, and shows them before anything is signed, so that an
-// interrupted command can be repeated.
+// checkNamedKey refuses a --key that a shell or a script may have altered.
+func checkNamedKey(ctx context.Context, run walletRun, key string) error {
+	_, err := retryDuringOutage(ctx, func() (struct{}, error) { return struct{}{}, proxy.NewRequestKey(key).Check(ctx, run.account) })
+	return err
+}
+
+// announcePayment fixes the fee limit of payment, and shows it with the key before anything is signed, so that an interrupted
+// command can be repeated on another host. ctx is from Account.StartCall.
 func announcePayment(ctx context.Context, run walletRun, verb string, payment *client.Payment) (protocol.Currency, error) {
-	if err := run.account.ValidatePayment(*payment); err != nil {
-		return protocol.Currency{}, err
-	}
-	tariff, err := run.client.GetTariff(ctx, run.account.GetAddress().Shard)
-	if err == nil && payment.Key != "" {
-		err = proxy.NewRequestKey(payment.Key).Check(ctx, run.account)
-	} else if err == nil && payment.Nonce == 0 {
-		payment.Key, err = run.account.GenerateKey(ctx)
+	tariff, err := retryDuringOutage(ctx, func() (protocol.Tariff, error) {
+		return run.client.GetTariff(ctx, run.account.GetAddress().Shard)
+	})
+	if err == nil && payment.MaxFee == nil {
+		var feeLimit uint64
+		feeLimit, err = run.account.FindFeeLimit(ctx)
+		payment.MaxFee = new(min(feeLimit, tariff.Fee))
 	}
 	if err != nil {
 		return protocol.Currency{}, err
 	}
-	payment.MaxFee = cmp.Or(payment.MaxFee, &tariff.Fee)
 	_, err = fmt.Fprintf(run.command.ErrOrStderr(), "%s %s to %s for a fee of %s, as %s.\n",
 		verb, tariff.Currency.FormatAmount(payment.Amount), payment.Recipient, tariff.Currency.FormatAmount(tariff.Fee),
 		formatIdentityFlag(client.Result{Key: payment.Key, Nonce: payment.Nonce}))
@@ -148,7 +155,8 @@ func announcePayment(ctx context.Context, run walletRun, verb string, payment *c
 func newWalletSendCommand(flags *walletFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use: "send ADDRESS AMOUNT", Short: "Pay AMOUNT minor units and wait for the verified result", Args: cobra.ExactArgs(2),
-		Long: "The exit code is 0 only if the payment is settled. With the same --key, the command is safe to repeat.\n" +
+		Long: "The exit code is 0 only if the payment is settled. With the same --key, the command is safe to repeat on any host.\n" +
+			"Without --key, it resumes an equal payment of this state directory for which no command has reported a final result.\n" +
 			"Without --valid-for, it signs an expired payment again until --timeout.",
 	}
 	parsePayment := addPaymentFlags(command)
@@ -167,13 +175,47 @@ func newWalletSendCommand(flags *walletFlags) *cobra.Command {
 		}
 		ctx, cancel := run.startTimeout()
 		defer cancel()
-		currency, err := announcePayment(ctx, run, "Paying", &payment)
+		return sendPayment(run.account.StartCall(ctx), run, payment)
+	})
+}
+
+func sendPayment(ctx context.Context, run walletRun, payment client.Payment) error {
+	if payment.Key != "" {
+		if err := checkNamedKey(ctx, run, payment.Key); err != nil {
+			return err
+		}
+	} else if payment.Nonce == 0 {
+		pending, err := openPendingPayment(ctx, run, protocol.TransactionContent{
+			Kind: protocol.KindTransfer, Recipient: payment.Recipient, Amount: payment.Amount, Payload: payment.Reference,
+		})
 		if err != nil {
 			return err
 		}
-		result, _ := run.account.Pay(ctx, payment)
-		return reportSettlement(run.command, currency, result, client.StatusSettled)
-	})
+		defer pending.close()
+		payment.Key = pending.Key
+	}
+	currency, err := announcePayment(ctx, run, "Paying", &payment)
+	if err != nil {
+		return err
+	}
+	result, _ := run.account.Pay(ctx, payment)
+	return reportSettlement(run, currency, result, client.StatusSettled)
+}
+
+// prepareSigning checks or generates the key of payment, and announces it.
+func prepareSigning(ctx context.Context, run walletRun, payment *client.Payment) (err error) {
+	if err := run.account.ValidatePayment(*payment); err != nil {
+		return err
+	}
+	if ctx = run.account.StartCall(ctx); payment.Key != "" {
+		err = checkNamedKey(ctx, run, payment.Key)
+	} else {
+		payment.Key, err = generateKey(ctx, run.account)
+	}
+	if err == nil {
+		_, err = announcePayment(ctx, run, "Signing", payment)
+	}
+	return err
 }
 
 func newWalletSignCommand(flags *walletFlags) *cobra.Command {
@@ -187,7 +229,7 @@ func newWalletSignCommand(flags *walletFlags) *cobra.Command {
 	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) error {
 		payment, err := parsePayment(run.arguments)
 		if err == nil && payment.Nonce == 0 {
-			_, err = announcePayment(ctx, run, "Signing", &payment)
+			err = prepareSigning(ctx, run, &payment)
 		}
 		if err != nil {
 			return err
@@ -215,14 +257,13 @@ func newWalletCancelCommand(flags *walletFlags) *cobra.Command {
 	command.MarkFlagsOneRequired("key", "nonce")
 	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) error {
 		ctx = run.account.StartCall(ctx)
-		currency := run.readCurrency(ctx)
-		var result client.Result
 		if payment.Key != "" {
-			result, _ = proxy.NewRequestKey(payment.Key).Cancel(ctx, run.account, client.Callbacks{})
-		} else {
-			result, _ = run.account.CancelNonce(ctx, payment.Nonce)
+			if err := checkNamedKey(ctx, run, payment.Key); err != nil {
+				return err
+			}
 		}
-		return reportSettlement(run.command, currency, result, client.StatusNotExecuted)
+		result, _ := run.account.CancelPayment(ctx, payment)
+		return reportSettlement(run, run.readCurrency(ctx), result, client.StatusNotExecuted)
 	})
 }
 
@@ -250,10 +291,15 @@ func newWalletStatusCommand(flags *walletFlags) *cobra.Command {
 			}
 			result, err = run.account.LookUpID(ctx, result.ID)
 		}
-		if errors.Is(err, client.ErrNotFound) {
-			return fmt.Errorf("%w for a payment from or to %s; one that was not cancelled may still execute",
-				client.ErrNotFound, run.account.GetAddress())
-		} else if err != nil {
+		switch address := run.account.GetAddress(); {
+		case errors.Is(err, client.ErrUnrelatedTransaction):
+			return fmt.Errorf("%w; only the wallet of its payer or of its payee shows it", err)
+		case errors.Is(err, client.ErrNotFound) && len(run.arguments) > 0:
+			return fmt.Errorf("%w on shard %d, so the payment has not debited or credited %s; it may be pending or of other accounts",
+				client.ErrNotFound, address.Shard, address)
+		case errors.Is(err, client.ErrNotFound):
+			return fmt.Errorf("%w for a payment from or to %s; one that was not cancelled may still execute", client.ErrNotFound, address)
+		case err != nil:
 			return err
 		}
 		return printTransferResult(run.command, run.readCurrency(ctx), result)

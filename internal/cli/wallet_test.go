@@ -45,7 +45,7 @@ func TestWalletCommands(t *testing.T) {
 	require.Equal(t, sent, user.runJSON(asAlice("status", "--key", key)...))
 	require.Equal(t, id, user.runJSON(asAlice("status", "--nonce", fmt.Sprintf("%.0f", sent["nonce"]))...)["id"])
 	require.Contains(t, user.runCommand("wallet", "status", id, "--wallet", "bob.key"), `reference "\x1b[31mred"`)
-	user.requireFailure("no receipt found for a payment from or to", "wallet", "status", id)
+	user.requireFailure("has not paid it; only the wallet of its payer or of its payee shows it", "wallet", "status", id)
 	user.requireFailure("names another payment", asAlice("send", bob, "101", "--key", key)...)
 	user.requireFailure("the payment came first", asAlice("cancel", "--key", key)...)
 	user.requireFailure("the value is empty", asAlice("send", bob, "1", "--key", "")...)
