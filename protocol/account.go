@@ -28,7 +28,8 @@ func (a *Account) Code(c *codec.Codec) { a.codeFields(c, a.Nonces.Unused.Code) }
 
 // codeFields defines the format. The message that AppendHashInput writes differs from it only in codeUnused.
 func (a *Account) codeFields(c *codec.Codec, codeUnused func(c *codec.Codec)) {
-	isExtended, hasControls := c.TwiceExtensibleTag(tagAccount, a.PaymentKeys.Count > 0, a.Controls != nil)
+	extensionCount := c.VersionedTag(tagAccount, a.PaymentKeys.Count > 0, a.Controls != nil)
+	isExtended, hasControls := extensionCount >= 1, extensionCount >= 2
 	a.Address.Code(c)
 	a.Key.codeOptional(c)
 	a.RecoveryKey.codeOptional(c)

@@ -13,19 +13,12 @@ type Body struct {
 	Slices       []Slice
 	Notices      []Notice
 	Transactions []*Transaction
-	// IsVersion1 marks a block that executes under the rules of protocol version 1. None follows a block of version 2.
-	IsVersion1 bool
-	// IsVersion2 marks a block that executes under the rules of protocol versions 2 and 3. IsVersion1 overrides it.
-	IsVersion2 bool
+	// Version selects the rules. It is zero in a block of the current version.
+	Version FormatVersion
 }
 
-// PrecedesVersion4 reports whether b executes under the rules of an earlier protocol version, so that no leader may propose it.
-func (b *Body) PrecedesVersion4() bool { return b.IsVersion1 || b.IsVersion2 }
-
 func (b *Body) codePrefix(c *codec.Codec) {
-	if isExtended, isVersion4 := c.TwiceExtensibleTag(tagBody, !b.IsVersion1, !b.PrecedesVersion4()); c.IsDecoding() {
-		b.IsVersion1, b.IsVersion2 = !isExtended, isExtended && !isVersion4
-	}
+	b.Version.codeBodyTag(c)
 	codec.List(c, &b.BatchIDs, MaxBlockBatches, (*Hash).Code)
 	codec.List(c, &b.Slices, MaxBlockSlices, (*Slice).Code)
 	codec.List(c, &b.Notices, MaxBlockNotices, (*Notice).Code)

@@ -139,7 +139,7 @@ func newSampleChain(stakes ...uint64) *sampleChain {
 		Height:           5,
 		ParentHash:       s.history[4],
 		Time:             s.committee.Document.EndsAt,
-		BodyHash:         (&protocol.Body{IsVersion1: true}).ComputeHash(),
+		BodyHash:         (&protocol.Body{Version: protocol.Version1}).ComputeHash(),
 		Channels:         s.ancestor.Channels,
 		History:          protocol.NewTree(s.history),
 		NextDocumentHash: protocol.HashValue(next),

@@ -142,7 +142,8 @@ type Genesis struct {
 
 // Code implements codec.Value.
 func (g *Genesis) Code(c *codec.Codec) {
-	isExtended, canFreeze := c.TwiceExtensibleTag(tagGenesis, g.isExtended(), g.CanFreeze)
+	extensionCount := c.VersionedTag(tagGenesis, g.isExtended(), g.CanFreeze)
+	isExtended, canFreeze := extensionCount >= 1, extensionCount >= 2
 	c.String(&g.Name, maxNetworkNameBytes)
 	g.Time.Code(c)
 	g.Parameters.Code(c)

@@ -133,11 +133,8 @@ type Registry struct {
 
 // Code implements codec.Value.
 func (r *Registry) Code(c *codec.Codec) {
-	isExtended, hasTotals := true, true
-	hasRestart := c.OptionalTag(codec.Tag{Domain: tagRegistry.Domain, Version: 4}, r.RestartView != 0)
-	if !hasRestart {
-		isExtended, hasTotals = c.TwiceExtensibleTag(tagRegistry, r.isExtended(), r.Issued|r.Redeemed != 0)
-	}
+	extensionCount := c.VersionedTag(tagRegistry, r.isExtended(), r.Issued|r.Redeemed != 0, r.RestartView != 0)
+	isExtended, hasTotals, hasRestart := extensionCount >= 1, extensionCount >= 2, extensionCount >= 3
 	r.DocumentHash.Code(c)
 	r.Parameters.Code(c)
 	r.Union.Code(c)

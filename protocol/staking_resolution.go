@@ -45,7 +45,8 @@ type ResolutionContent struct {
 
 // Code implements codec.Value. The encoding is the message that union keys sign.
 func (r *ResolutionContent) Code(c *codec.Codec) {
-	isExtended, hasAction := c.TwiceExtensibleTag(tagResolution, !r.Currency.IsZero(), r.Action != nil)
+	extensionCount := c.VersionedTag(tagResolution, !r.Currency.IsZero(), r.Action != nil)
+	isExtended, hasAction := extensionCount >= 1, extensionCount >= 2
 	r.Network.Code(c)
 	r.Shard.Code(c)
 	c.Varint(&r.Nonce)

@@ -2,9 +2,6 @@ package protocol
 
 import "github.com/nalora/nalora/protocol/codec"
 
-// Version is the newest protocol version that this build can execute.
-const Version = 4
-
 // Every signed or hashed structure starts with its own tag, so no two kinds share an encoding.
 var (
 	tagAccount     = codec.Tag{Domain: "AC", Version: 1}

@@ -50,7 +50,7 @@ func listSamples() []sample {
 		Slices:       []protocol.Slice{*partialSlice},
 		Notices:      notices,
 		Transactions: []*protocol.Transaction{transfer},
-		IsVersion1:   true,
+		Version:      protocol.Version1,
 	}}
 	block.Header.BodyHash = block.Body.ComputeHash()
 	return append([]sample{

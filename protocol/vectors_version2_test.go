@@ -46,7 +46,7 @@ func listVersion2Samples(chain *sampleChain) []sample {
 		{"keyed_account", &protocol.Account{
 			Address: keyed.Sender, Balance: 900, EntryCount: 1, EntryHash: protocol.HashValue(receipt), PaymentKeys: keyChain,
 		}},
-		{"body_version_2", &protocol.Body{Transactions: []*protocol.Transaction{keyed}, IsVersion2: true}},
+		{"body_version_2", &protocol.Body{Transactions: []*protocol.Transaction{keyed}, Version: protocol.Version2}},
 		{"body_version_4", &protocol.Body{Transactions: []*protocol.Transaction{keyed}}},
 		{"tariff_proof", &protocol.TariffProof{Header: *chain.certifyHeader(header), Tariff: tariff, Proof: table.ProveTariff()}},
 		{"currency_genesis", &genesis},

@@ -120,39 +120,23 @@ func (c *Codec) Tag(tag Tag) {
 // which decoding ignores, and reports whether the additional fields follow. To keep one encoding per
 // value, the caller must refuse an extended encoding of a value that does not need it.
 func (c *Codec) ExtensibleTag(tag Tag, isExtended bool) bool {
-	if c.decoding {
-		isExtended = len(c.buffer) >= 4 && c.buffer[3] > tag.Version
-	}
-	if isExtended {
-		tag.Version++
-	}
-	c.Tag(tag)
-	return isExtended
+	return c.VersionedTag(tag, isExtended) == 1
 }
 
-// TwiceExtensibleTag is ExtensibleTag for a format with two later versions. The last has the fields of both, so
-// hasSecond implies hasFirst in the result.
-func (c *Codec) TwiceExtensibleTag(tag Tag, needsFirst, needsSecond bool) (hasFirst, hasSecond bool) {
-	if c.decoding {
-		needsSecond = len(c.buffer) >= 4 && c.buffer[3] > tag.Version+1
+// VersionedTag is ExtensibleTag for a format with one later version for each element of needsExtension. Each version has the fields
+// of all earlier ones. It codes the last version that is needed, and returns by how much that exceeds the version of tag.
+func (c *Codec) VersionedTag(tag Tag, needsExtension ...bool) (extensionCount uint8) {
+	for index, isNeeded := range needsExtension {
+		if c.decoding {
+			isNeeded = len(c.buffer) >= 4 && c.buffer[3] > tag.Version+uint8(index)
+		}
+		if isNeeded {
+			extensionCount = uint8(index + 1)
+		}
 	}
-	if !needsSecond {
-		return c.ExtensibleTag(tag, needsFirst), false
-	}
-	tag.Version += 2
+	tag.Version += extensionCount
 	c.Tag(tag)
-	return true, true
-}
-
-// OptionalTag codes tag if the value has that version or a later one, and reports whether it has. The caller codes an earlier tag.
-func (c *Codec) OptionalTag(tag Tag, isNeeded bool) (isPresent bool) {
-	if c.decoding {
-		isNeeded = len(c.buffer) >= 4 && c.buffer[3] >= tag.Version
-	}
-	if isNeeded {
-		c.Tag(tag)
-	}
-	return isNeeded
+	return extensionCount
 }
 
 // Fixed codes len(value) bytes without a length prefix.

@@ -26,7 +26,9 @@ var pagingLimits = chain.Limits{CheckpointBlocks: 5, IncrementBytes: 1, Resident
 func buildPagedReference(t *testing.T, blockCount int) *ledgertest.Chain {
 	reference := ledgertest.NewNetwork(ledgertest.Options{AccountCount: pagedAccountCount, Balance: 1 << 40}).NewChain(t, 0)
 	for index := range blockCount {
-		reference.IsVersion2 = index < 9 // The blocks of the committed sample.
+		if reference.Version = 0; index < 9 { // The blocks of the committed sample.
+			reference.Version = protocol.Version2
+		}
 		sender, validUntil := reference.GetAccount(37*index%pagedAccountCount), reference.State.Head().Header.Time.Add(time.Hour)
 		reference.AppendTransactions(
 			reference.Network.SignTransfer(sender, reference.GetAccount(100+index).Address, 1, 1, validUntil),

@@ -21,6 +21,7 @@ import (
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/internal/storage/store/storetest"
+	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
@@ -185,11 +186,13 @@ func TestRetentionKeepsWhatChannelsAndWalletsNeed(t *testing.T) {
 }
 
 func TestCommittedSamplesOpenAndContinueInVersion2(t *testing.T) {
-	for sampleDirectory, isVersion1 := range map[string]bool{"testdata/chain": true, "testdata/chain-version2": false} {
+	for sampleDirectory, version := range map[string]protocol.FormatVersion{
+		"testdata/chain": protocol.Version1, "testdata/chain-version2": protocol.Version2,
+	} {
 		reference := newReference(t)
-		reference.IsVersion1, reference.IsVersion2 = isVersion1, true
+		reference.Version = version
 		node := chaintest.NewNode(t, extendReference(reference, 1, 2), chain.Config{Limits: smallLimits})
-		if *shouldUpdateSample && !isVersion1 {
+		if *shouldUpdateSample && version != protocol.Version1 {
 			node.AdvanceToTip()
 			require.NoError(t, node.Close())
 			require.NoError(t, os.RemoveAll(sampleDirectory))
@@ -201,7 +204,7 @@ func TestCommittedSamplesOpenAndContinueInVersion2(t *testing.T) {
 		require.EqualValues(t, 7, node.GetHeight())
 		node.RequireHistory()
 
-		reference.IsVersion1, reference.IsVersion2 = false, false
+		reference.Version = 0
 		extendReference(reference, 1, 2)
 		node.AdvanceToTip()
 		require.NoError(t, node.Sync())

@@ -16,7 +16,7 @@ import (
 // The two channels of a table of version 1 have the same root as no channel and two extra leaves.
 func TestRestoreRefusesAnEpochRecordWithTooFewChannels(t *testing.T) {
 	reference := ledgertest.NewNetwork(ledgertest.Options{}).NewChain(t, 0)
-	reference.IsVersion1 = true
+	reference.Version = protocol.Version1
 	reference.CloseEpoch()
 	var forged codec.Codec
 	forged.Tag(codec.Tag{Domain: "ER", Version: 2})

@@ -37,7 +37,7 @@ func NewState(genesis *protocol.Genesis, shard protocol.ShardID, allocations pro
 	version := &Version{
 		Header: protocol.Header{
 			Network: genesis.ComputeNetworkID(), Shard: shard, Time: genesis.Time,
-			BodyHash: (&protocol.Body{IsVersion1: true}).ComputeHash(), Accounts: table.ComputeTree(),
+			BodyHash: (&protocol.Body{Version: protocol.Version1}).ComputeHash(), Accounts: table.ComputeTree(),
 		},
 		Registry: registry,
 		Channels: make([]protocol.Channel, shardCount), PeerDocuments: make([]*protocol.StakeDocument, shardCount),

@@ -48,7 +48,7 @@ func TestBlocksAndSnapshotOfVersion1ContinueInVersion2(t *testing.T) {
 
 func TestVersion1EndsWithTheFirstBlockOfVersion2(t *testing.T) {
 	chain, _ := newChains(t, ledgertest.Options{})
-	chain.IsVersion1 = true
+	chain.Version = protocol.Version1
 	keyed := chain.SignKeyedTransfer(chain.GetAccount(1), "invoice", chain.GetAccount(2).Address, 1)
 	require.ErrorIs(t, chain.AppendTransactions(keyed).Skipped[0].Err, ledger.ErrUnsupportedVersion)
 	blockTime := chain.State.Head().Header.Time
@@ -56,7 +56,7 @@ func TestVersion1EndsWithTheFirstBlockOfVersion2(t *testing.T) {
 
 	_, err := chain.State.Execute(blockTime+1, &protocol.Body{})
 	require.NoError(t, err)
-	_, err = chain.State.Execute(blockTime+2, &protocol.Body{IsVersion1: true})
+	_, err = chain.State.Execute(blockTime+2, &protocol.Body{Version: protocol.Version1})
 	require.ErrorIs(t, err, ledger.ErrInvalidBlock)
 
 	// A notarized block of version 1 can still win against a speculative one of version 2.
@@ -66,10 +66,10 @@ func TestVersion1EndsWithTheFirstBlockOfVersion2(t *testing.T) {
 
 func TestSliceOfVersion1IsCreditedInVersion2(t *testing.T) {
 	source, destination := newChains(t, ledgertest.Options{})
-	source.IsVersion1 = true
+	source.Version = protocol.Version1
 	sendTransfers(source, destination, 2)
 	source.CloseEpoch()
-	source.IsVersion1 = false
+	source.Version = 0
 	sendTransfers(source, destination, 3)
 	require.Len(t, destination.ReceiveFrom(source).Receipts, 2)
 	require.Len(t, destination.ReceiveFrom(source).Receipts, 3)
@@ -80,10 +80,10 @@ func TestSnapshotOfVersion1IsReadableUnderASpeculativeMigration(t *testing.T) {
 	chain, _ := newChains(t, ledgertest.Options{AccountCount: 4200})
 	sender, validUntil := chain.GetAccount(1), chain.Network.Genesis.Time.Add(time.Hour)
 	var blocks []*protocol.Block
-	for nonce, isVersion1 := range []bool{true, false, false} {
+	for nonce, version := range []protocol.FormatVersion{protocol.Version1, protocol.Version2, protocol.Version} {
 		transfer := chain.Network.SignTransfer(sender, chain.GetAccount(5000+nonce).Address, 1, uint64(1+nonce), validUntil)
 		result, err := chain.State.Execute(chain.State.Head().Header.Time+1,
-			&protocol.Body{Transactions: []*protocol.Transaction{transfer}, IsVersion1: isVersion1})
+			&protocol.Body{Transactions: []*protocol.Transaction{transfer}, Version: version})
 		require.NoError(t, err)
 		blocks = append(blocks, result.Block)
 	}

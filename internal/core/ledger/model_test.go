@@ -220,7 +220,7 @@ func (m *model) executeBlock(blockTime protocol.Timestamp, candidates *protocol.
 	next.blockTime = blockTime
 	next.receipts = []protocol.Receipt{}
 	next.blinds = maps.Clone(m.blinds)
-	if m.isVersion1 && !candidates.IsVersion1 {
+	if m.isVersion1 && candidates.Version != protocol.Version1 {
 		next.migrate()
 	}
 	var fees uint64

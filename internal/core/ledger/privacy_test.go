@@ -29,9 +29,9 @@ func proveAccounts(t *testing.T, chain *ledgertest.Chain, count int) (proofs []p
 // A stranger who guesses every field of an account must find no hash that confirms the guess.
 func TestProofsHoldNoHashThatConfirmsAGuessOfAnotherAccount(t *testing.T) {
 	const targetIndex = 3
-	for _, isVersion1 := range []bool{true, false} {
+	for _, version := range []protocol.FormatVersion{protocol.Version1, protocol.Version2, protocol.Version} {
 		chain, _ := newChains(t, ledgertest.Options{})
-		chain.IsVersion1 = isVersion1
+		chain.Version = version
 		chain.AppendTransactions(chain.SignTransfer(chain.GetAccount(1), chain.GetAccount(targetIndex).Address, 1))
 		proofs := proveAccounts(t, chain, 200)
 		addressHash, accountHash := proofs[targetIndex].Link.AddressHash, proofs[targetIndex].Account.ComputeHash()
@@ -45,7 +45,7 @@ func TestProofsHoldNoHashThatConfirmsAGuessOfAnotherAccount(t *testing.T) {
 			encoded := codec.Encode(&proof)
 			return slices.ContainsFunc(guesses, func(guess protocol.Hash) bool { return bytes.Contains(encoded, guess[:]) })
 		})
-		require.Equal(t, isVersion1, isConfirmed)
+		require.Equal(t, version == protocol.Version1, isConfirmed)
 	}
 }
 
@@ -60,9 +60,9 @@ func TestBlindDependsOnEveryPrivateInputAndChangesWithItsAccount(t *testing.T) {
 			amounts[variant]++
 		}
 		chain, source := newChains(t, ledgertest.Options{})
-		chain.IsVersion1 = true
+		chain.Version = protocol.Version1
 		chain.AppendTransactions(chain.SignTransfer(chain.GetAccount(4), chain.GetAccount(5).Address, amounts[0]))
-		chain.IsVersion1 = false
+		chain.Version = 0
 		chain.AppendTransactions(chain.SignTransfer(chain.GetAccount(4), chain.GetAccount(5).Address, amounts[1]))
 		idleBlind := readBlind(chain)
 		source.AppendTransactions(source.SignTransfer(source.GetAccount(4), chain.GetAccount(5).Address, amounts[2]))

@@ -110,8 +110,11 @@ func (m *modelMachine) executeBlock(t *rapid.T) {
 	for index := range candidates {
 		candidates[index] = m.drawTransaction(t, blockTime)
 	}
-	isVersion1 := m.models[len(m.models)-1].isVersion1 && rapid.Bool().Draw(t, "is version 1")
-	m.executeBody(t, blockTime, &protocol.Body{Transactions: candidates, IsVersion1: isVersion1})
+	body := &protocol.Body{Transactions: candidates}
+	if m.models[len(m.models)-1].isVersion1 && rapid.Bool().Draw(t, "is version 1") {
+		body.Version = protocol.Version1
+	}
+	m.executeBody(t, blockTime, body)
 }
 
 func (m *modelMachine) executeBody(t *rapid.T, blockTime protocol.Timestamp, body *protocol.Body) {
@@ -137,7 +140,7 @@ func (m *modelMachine) executeBody(t *rapid.T, blockTime protocol.Timestamp, bod
 	}
 	require.Len(t, result.Skipped, len(candidates)-len(executed))
 	switch {
-	case len(candidates) == 0 || body.IsVersion1:
+	case len(candidates) == 0 || body.Version == protocol.Version1:
 	case firstErr != nil:
 		require.Equal(t, candidates[0].ID, result.Skipped[0].ID)
 		require.Equal(t, firstErr, result.Skipped[0].Err)

@@ -25,7 +25,7 @@ var sampleOptions = ledgertest.Options{AccountCount: 3, Fee: 1, EpochDuration: t
 // partly credited channel and a changed committee.
 func buildSampleChains(t require.TestingT) (source, chain *ledgertest.Chain) {
 	source, chain = newChains(t, sampleOptions)
-	source.IsVersion2, chain.IsVersion2 = true, true
+	source.Version, chain.Version = protocol.Version2, protocol.Version2
 	sendTransfers(source, chain, 3)
 	source.CloseEpoch()
 	sendTransfers(source, chain, 2)

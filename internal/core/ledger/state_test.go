@@ -245,7 +245,7 @@ func TestLargeGenesisExecutesABlockOfVersion1AlsoAfterAMigrationWasRolledBack(t 
 	for _, transaction := range body.Transactions {
 		transaction.HasMaxFee = false
 	}
-	body.IsVersion1 = true
+	body.Version = protocol.Version1
 	for _, target := range []*ledger.State{expected, state} {
 		result, err := target.Execute(target.Head().Header.Time+1, body)
 		require.NoError(t, err)

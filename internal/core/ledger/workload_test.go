@@ -30,7 +30,7 @@ type workloadOptions struct {
 	// nonceStride, if not 0, is the distance between a sender's nonces, and no transfer has a payment key.
 	nonceStride    uint64
 	recentKeyCount uint64
-	isVersion2     bool
+	version        protocol.FormatVersion
 }
 
 // workload is the traffic of shard 0. 60% of the transfers have a firm, drawn by a Zipf law, on one side, half have a payment key,
@@ -71,14 +71,14 @@ func newWorkload(options workloadOptions) *workload {
 
 // makeBody returns the next block, decoded from one buffer.
 func (w *workload) makeBody(t require.TestingT) *protocol.Body {
-	body := protocol.Body{Transactions: w.makeTransfers(0, w.blockSize, w.crossShardShare), IsVersion2: w.isVersion2}
+	body := protocol.Body{Transactions: w.makeTransfers(0, w.blockSize, w.crossShardShare), Version: w.version}
 	if creditCount := int(w.crossShardShare * float64(w.blockSize)); creditCount > 0 {
 		if w.source == nil {
 			w.source = w.network.NewState(t, 1)
 			w.source.OmitReceipts()
 		}
 		blockTime := w.source.Head().Header.Time.Add(time.Millisecond)
-		debits := &protocol.Body{Transactions: w.makeTransfers(1, creditCount, 1), IsVersion2: w.isVersion2}
+		debits := &protocol.Body{Transactions: w.makeTransfers(1, creditCount, 1), Version: w.version}
 		result, err := w.source.Execute(blockTime, debits)
 		require.NoError(t, err)
 		w.source.Commit()
@@ -158,7 +158,7 @@ func TestLargeBlocksKeepTheirHeadersOnAnyNumberOfCores(t *testing.T) {
 		},
 	} {
 		require.Equal(t, executeWorkload(t, options, 1), executeWorkload(t, options, 4), "%+v", options)
-		options.isVersion2 = true
+		options.version = protocol.Version2
 		for _, coreCount := range []int{1, 4} {
 			require.Equal(t, expected, executeWorkload(t, options, coreCount).String(), "%+v on %d cores", options, coreCount)
 		}

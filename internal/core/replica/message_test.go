@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,8 +33,8 @@ func FuzzNoticeMessage(f *testing.F) {
 }
 
 func TestProposalOfAnEarlierProtocolVersionIsRejected(t *testing.T) {
-	for _, body := range []protocol.Body{{IsVersion1: true}, {IsVersion2: true}} {
+	for _, body := range []protocol.Body{{Version: protocol.Version1}, {Version: protocol.Version2}} {
 		_, err := new(application).decodeProposal(codec.Encode(&Proposal{Time: 1, Body: body}))
-		require.ErrorContains(t, err, "expected version 4")
+		require.ErrorContains(t, err, fmt.Sprint("expected version ", protocol.Version))
 	}
 }

@@ -109,7 +109,8 @@ type recoveryPoint struct {
 // Code implements codec.Value.
 func (p *recoveryPoint) Code(c *codec.Codec) {
 	needsVersion2 := func() bool { return len(p.unusable) > 0 || p.firstHeight > 0 || p.needsExpiredKeys }
-	isExtended, hasHashedKeys := c.TwiceExtensibleTag(tagRecoveryPoint, needsVersion2(), !p.hasRawKeys)
+	extensionCount := c.VersionedTag(tagRecoveryPoint, needsVersion2(), !p.hasRawKeys)
+	isExtended, hasHashedKeys := extensionCount >= 1, extensionCount >= 2
 	if c.IsDecoding() {
 		p.hasRawKeys = !hasHashedKeys
 	}

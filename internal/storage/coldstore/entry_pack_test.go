@@ -20,9 +20,9 @@ func buildMixedReference(t testing.TB) *ledgertest.Chain {
 	network := ledgertest.NewNetwork(ledgertest.Options{AccountCount: 40, Fee: 3})
 	reference, peer := network.NewChain(t, 0), network.NewChain(t, 1)
 	getAddress := func(index int) protocol.Address { return reference.GetAccount(index).Address }
-	reference.IsVersion1 = true
+	reference.Version = protocol.Version1
 	reference.AppendTransactions(reference.SignTransfer(reference.GetAccount(1), getAddress(2), 5))
-	reference.IsVersion1 = false
+	reference.Version = 0
 
 	peer.AppendTransactions(peer.SignTransfer(peer.GetAccount(1), getAddress(3), 6),
 		peer.SignKeyedTransfer(peer.GetAccount(2), "a", getAddress(4), 7))

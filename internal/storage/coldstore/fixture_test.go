@@ -54,7 +54,7 @@ type fixture struct {
 
 func newFixture(t *testing.T, config Config) *fixture {
 	reference := ledgertest.NewNetwork(ledgertest.Options{}).NewChain(t, 0)
-	reference.IsVersion2 = true // The committed sample holds these blocks.
+	reference.Version = protocol.Version2 // The committed sample holds these blocks.
 	for height := 1; height <= tipHeight; height++ {
 		recipient := reference.GetAccount(2).Address
 		body := protocol.Body{Transactions: []*protocol.Transaction{

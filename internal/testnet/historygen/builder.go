@@ -68,7 +68,7 @@ func (b *shardBuilder) listSlices(epoch int, builders shardBuilders) (closingSli
 // appendBlock commits the block of epoch, which holds closingSlices. It closes epoch unless that is the last.
 func (b *shardBuilder) appendBlock(epoch int, closingSlices []protocol.Slice) error {
 	// A generated past predates version 2, so that every release derives the same blocks from one slices file.
-	body := protocol.Body{Slices: closingSlices, IsVersion1: true}
+	body := protocol.Body{Slices: closingSlices, Version: protocol.Version1}
 	parent, nextEpoch := b.chain.GetCommitted(), min(epoch+1, len(b.epochs)-1)
 	blockTime := parent.Header.Time + 1
 	if nextEpoch > epoch {

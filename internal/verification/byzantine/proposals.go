@@ -45,7 +45,7 @@ func (invalidBlocks) rewriteConsensus(n *Node, _ peer.ID, message *consensus.Mes
 type version1Blocks struct{}
 
 func (version1Blocks) rewriteConsensus(_ *Node, _ peer.ID, message *consensus.Message) time.Duration {
-	editProposal(message, func(proposal *replica.Proposal) { proposal.Body.IsVersion1 = true })
+	editProposal(message, func(proposal *replica.Proposal) { proposal.Body.Version = protocol.Version1 })
 	return 0
 }
 

@@ -15,7 +15,7 @@ type Authorizer struct {
 	RecentKeys *recentkeys.Index
 	Parent     *Version
 	BlockTime  protocol.Timestamp
-	isVersion1 bool
+	Rules      *protocol.Rules
 }
 
 // AuthorizeTransaction returns the sender's index, or the reason to skip transaction. It formats no
@@ -61,7 +61,7 @@ func (a *Authorizer) AuthorizeTransaction(transaction *protocol.Transaction) (ui
 }
 
 func (a *Authorizer) validateContent(content *protocol.TransactionContent) error {
-	if a.isVersion1 {
+	if !a.Rules.AcceptsFeeLimits {
 		if content.HasMaxFee {
 			return fmt.Errorf("%w: a block of version 1 takes no transaction of version 2", ErrUnsupportedVersion)
 		}

@@ -110,10 +110,11 @@ func (e *execution) applyResolution(
 			return reason
 		}
 	}
-	registry, isVersion4 := e.staking.GetRegistry(), !e.Result.Block.Body.PrecedesVersion4()
-	recordsReference := isVersion4 && action != nil && action.ChangesSupply()
+	registry := e.staking.GetRegistry()
+	recordsReference := e.rules.ChecksResolutions && action != nil && action.ChangesSupply()
 	switch parameters := resolution.Parameters; {
-	case !isVersion4 || !registry.UnionNonces.CanUse(resolution.Nonce): // The repeat of an executed resolution is rejected for its nonce.
+	// The repeat of an executed resolution is rejected for its nonce.
+	case !e.rules.ChecksResolutions || !registry.UnionNonces.CanUse(resolution.Nonce):
 	case recordsReference && e.isReferenceUsed(action):
 		return protocol.ReasonReferenceUsed
 	// The correction of a fee costs that fee, so somebody must be able to pay it.

@@ -27,6 +27,7 @@ type execution struct {
 	accounts   *accounts.Table
 	recentKeys *recentkeys.Index
 	*Buffers
+	rules     *protocol.Rules
 	staking   *staking.Transition
 	parent    *Version
 	Version   *Version
@@ -59,13 +60,15 @@ func NewExecution(
 	}
 	buffers.Receipts.beginBlock(table, blockTime, candidates, coreCount)
 	buffers.transactionIDs = buffers.transactionIDs[:0]
+	rules := candidates.Version.GetRules()
 	return &execution{
 		genesis: genesis, accounts: table, recentKeys: keys, Buffers: buffers,
-		staking: parent.NewTransition(candidates.PrecedesVersion4()), parent: parent, Version: version, coreCount: coreCount,
+		staking: parent.NewTransition(rules), rules: rules,
+		parent: parent, Version: version, coreCount: coreCount,
 		Result: &Result{
 			Version: version,
 			Block: &protocol.Block{Body: protocol.Body{
-				BatchIDs: candidates.BatchIDs, IsVersion1: candidates.IsVersion1, IsVersion2: candidates.IsVersion2,
+				BatchIDs: candidates.BatchIDs, Version: candidates.Version,
 			}},
 			Outbox: make([][]protocol.OutboxEntry, len(parent.Channels)), OutboxLeaves: make([][]protocol.Hash, len(parent.Channels)),
 		},
@@ -73,13 +76,13 @@ func NewExecution(
 }
 
 // NewTransition returns the staking transition of a block on v.
-func (v *Version) NewTransition(precedesVersion4 bool) *staking.Transition {
-	return staking.NewTransition(v.Header.Network, &v.Committee.Document, v.Registry, precedesVersion4)
+func (v *Version) NewTransition(rules *protocol.Rules) *staking.Transition {
+	return staking.NewTransition(v.Header.Network, &v.Committee.Document, v.Registry, rules)
 }
 
 func (e *execution) ExecuteBody(candidates *protocol.Body, verifySlices BatchVerifier) {
 	notices := candidates.Notices
-	if len(notices) > 0 && notices[0].RestartOrderHash != nil && !candidates.PrecedesVersion4() {
+	if len(notices) > 0 && notices[0].RestartOrderHash != nil && e.rules.AcceptsRestartNotices {
 		e.appendRestartMarkers(*notices[0].RestartOrderHash) // A marker must be the first entry after the order's block.
 		e.staking.RecordRestart(notices[0].RestartView, e.parent.Header.Height)
 		e.Result.Block.Body.Notices, notices = []protocol.Notice{notices[0]}, notices[1:]
@@ -163,7 +166,7 @@ func (e *execution) executeNotices(candidates []protocol.Notice) {
 }
 
 func (e *execution) closeEpoch() {
-	committee, payouts := e.staking.CloseEpoch(e.genesis.Time, e.Version.Header.Time, e.Result.Block.Body.IsVersion1)
+	committee, payouts := e.staking.CloseEpoch(e.genesis.Time, e.Version.Header.Time)
 	for _, payout := range payouts {
 		if payout.IsForfeit {
 			e.creditAccount(e.getUnionAccount(), protocol.ReceiptForfeit, payout.Amount).Counterparty = payout.Owner

@@ -32,7 +32,7 @@ func (e *execution) executeTransactions(candidates []*protocol.Transaction) {
 func (e *execution) executeRound(candidates []*protocol.Transaction, candidateCount int) {
 	body := &e.Result.Block.Body
 	checker := Authorizer{
-		Accounts: e.accounts, RecentKeys: e.recentKeys, Parent: e.parent, BlockTime: e.Version.Header.Time, isVersion1: body.IsVersion1,
+		Accounts: e.accounts, RecentKeys: e.recentKeys, Parent: e.parent, BlockTime: e.Version.Header.Time, Rules: e.rules,
 	}
 	e.accounts.LoadParties(candidates, checker.AuthorizeTransaction)
 	for position, transaction := range candidates {

@@ -16,10 +16,8 @@ type Chain struct {
 	Shard   protocol.ShardID
 	State   *ledger.State
 	Results []*ledger.Result // By height. At height 0 only Version is set.
-	// IsVersion1 makes the next blocks execute under the rules of protocol version 1.
-	IsVersion1 bool
-	// IsVersion2 makes the next blocks execute under the rules of protocol versions 2 and 3.
-	IsVersion2 bool
+	// Version selects the rules of the next blocks.
+	Version protocol.FormatVersion
 
 	t require.TestingT
 	// nonces holds the highest nonce that SignTransfer or SignOperation gave to each sender.
@@ -90,7 +88,7 @@ func (c *Chain) SignOperation(sender Account, operation protocol.Operation) *pro
 
 // AppendBlockAt executes and commits a block with blockTime.
 func (c *Chain) AppendBlockAt(blockTime protocol.Timestamp, candidates protocol.Body) *ledger.Result {
-	candidates.IsVersion1, candidates.IsVersion2 = c.IsVersion1, c.IsVersion2
+	candidates.Version = c.Version
 	result, err := c.State.Execute(blockTime, &candidates)
 	require.NoError(c.t, err)
 	c.State.Commit()

@@ -15,9 +15,8 @@ type Payout struct {
 }
 
 // CloseEpoch applies everything that waits for the boundary, and returns the next committee and the
-// payouts. The grid of boundaries starts at origin. The Transition accepts no further changes. A block of
-// version 1 records no former node keys.
-func (t *Transition) CloseEpoch(origin, blockTime protocol.Timestamp, isVersion1 bool) (*protocol.Committee, []Payout) {
+// payouts. The grid of boundaries starts at origin. The Transition accepts no further changes.
+func (t *Transition) CloseEpoch(origin, blockTime protocol.Timestamp) (*protocol.Committee, []Payout) {
 	registry := t.modifyRegistry()
 	registry.Parameters = *cmp.Or(registry.PendingParameters, &registry.Parameters)
 	registry.PendingParameters = nil
@@ -31,14 +30,14 @@ func (t *Transition) CloseEpoch(origin, blockTime protocol.Timestamp, isVersion1
 	}}
 	document := &committee.Document
 
-	stakes := selectStakes(registry.Validators, !t.precedesVersion4)
+	stakes := selectStakes(registry.Validators, t.rules.WaitsForSuccessors)
 	if hasReadyQuorum(registry.Validators, stakes, registry.TargetVersion) {
 		document.ProtocolVersion = registry.TargetVersion
 	}
 	var payouts []Payout
 	for index := range registry.Validators {
 		validator := &registry.Validators[index]
-		if !isVersion1 && validator.PendingNodeKey != (protocol.PublicKey{}) {
+		if t.rules.RecordsFormerNodeKeys && validator.PendingNodeKey != (protocol.PublicKey{}) {
 			retained := validator.FormerNodeKeys[max(0, len(validator.FormerNodeKeys)-protocol.MaxFormerNodeKeys+1):]
 			validator.FormerNodeKeys = append(slices.Clip(retained), validator.NodeKey)
 		}

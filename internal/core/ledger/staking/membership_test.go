@@ -16,32 +16,32 @@ func TestDeferralRules(t *testing.T) {
 	for name, test := range map[string]struct {
 		readyIndexes []int
 		expected     map[int]uint64
-		isVersion2   bool
+		version      protocol.FormatVersion
 	}{
-		"everyone is ready":    {[]int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, replaced, false},
-		"the leavers are down": {[]int{0, 3, 5, 6, 7, 8, 9}, replaced, false},
-		"one candidate died":   {[]int{0, 1, 2, 3, 4, 5, 6, 7, 9}, map[int]uint64{0: 20, 3: 13, 4: 13, 5: 13, 6: 13, 7: 15, 9: 13}, false},
+		"everyone is ready":    {[]int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}, replaced, 0},
+		"the leavers are down": {[]int{0, 3, 5, 6, 7, 8, 9}, replaced, 0},
+		"one candidate died":   {[]int{0, 1, 2, 3, 4, 5, 6, 7, 9}, map[int]uint64{0: 20, 3: 13, 4: 13, 5: 13, 6: 13, 7: 15, 9: 13}, 0},
 		"one died with a leaver": {
-			[]int{0, 1, 3, 4, 5, 6, 7, 9}, map[int]uint64{0: 20, 3: 13, 4: 13, 5: 13, 6: 13, 7: 15, 9: 13}, false,
+			[]int{0, 1, 3, 4, 5, 6, 7, 9}, map[int]uint64{0: 20, 3: 13, 4: 13, 5: 13, 6: 13, 7: 15, 9: 13}, 0,
 		},
-		"all candidates died":       {[]int{0, 1, 2, 3, 4, 5, 6}, unchanged, false},
-		"a leaver is down as well":  {[]int{0, 2, 3, 4, 5, 6}, unchanged, false},
-		"nobody is ready":           {nil, unchanged, false},
-		"joins apply without exits": {[]int{3, 7}, map[int]uint64{0: 20, 1: 15, 2: 13, 3: 13, 4: 13, 5: 13, 6: 13, 7: 15}, false},
+		"all candidates died":       {[]int{0, 1, 2, 3, 4, 5, 6}, unchanged, 0},
+		"a leaver is down as well":  {[]int{0, 2, 3, 4, 5, 6}, unchanged, 0},
+		"nobody is ready":           {nil, unchanged, 0},
+		"joins apply without exits": {[]int{3, 7}, map[int]uint64{0: 20, 1: 15, 2: 13, 3: 13, 4: 13, 5: 13, 6: 13, 7: 15}, 0},
 
 		"version 3: one candidate died": {
-			[]int{0, 1, 2, 3, 4, 5, 6, 7, 9}, map[int]uint64{0: 20, 3: 13, 5: 13, 6: 13, 7: 15, 9: 13}, true,
+			[]int{0, 1, 2, 3, 4, 5, 6, 7, 9}, map[int]uint64{0: 20, 3: 13, 5: 13, 6: 13, 7: 15, 9: 13}, protocol.Version2,
 		},
 		"version 3: all candidates died": {
-			[]int{0, 1, 2, 3, 4, 5, 6}, map[int]uint64{0: 20, 3: 13, 4: 13, 5: 13, 6: 13}, true,
+			[]int{0, 1, 2, 3, 4, 5, 6}, map[int]uint64{0: 20, 3: 13, 4: 13, 5: 13, 6: 13}, protocol.Version2,
 		},
 		"version 3: the quorum needs one leaver": {
-			[]int{1, 2, 3, 4, 5, 6}, map[int]uint64{0: 20, 3: 13, 4: 13, 5: 13, 6: 13}, true,
+			[]int{1, 2, 3, 4, 5, 6}, map[int]uint64{0: 20, 3: 13, 4: 13, 5: 13, 6: 13}, protocol.Version2,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, initial...)
-			f.IsVersion2 = test.isVersion2
+			f.Version = test.version
 			f.AppendTransactions(f.SignReplacement(1, 2, 4)...)
 			require.Len(t, f.State.Head().Registry.ListCandidates(), 3)
 			require.Equal(t, test.expected, f.closeEpoch(test.readyIndexes...))

@@ -45,7 +45,7 @@ func (t *Transition) applyOwnerOperation(
 		revokeAdmission(t.modifyValidator(validator))
 	case validator.ConsensusKey == protocol.PublicKey{},
 		// A former member has erased its consensus key, so it returns only with a key proof.
-		kind == protocol.KindBond && validator.Stake == 0 && !validator.IsCandidate() && !t.precedesVersion4:
+		kind == protocol.KindBond && validator.Stake == 0 && !validator.IsCandidate() && t.rules.ProtectsValidatorKeys:
 		return protocol.ReasonNotRegistered
 	case kind == protocol.KindChangeValidatorKeys:
 		return t.changeKeys(validator, proof)
@@ -67,7 +67,7 @@ func (t *Transition) registerValidator(validator *protocol.Validator, proof *pro
 	if validator.Stake > 0 {
 		return protocol.ReasonAlreadyMember
 	}
-	if proof.ConsensusKey == validator.ConsensusKey && !validator.IsCandidate() && !t.precedesVersion4 {
+	if proof.ConsensusKey == validator.ConsensusKey && !validator.IsCandidate() && t.rules.ProtectsValidatorKeys {
 		return protocol.ReasonKeyInUse // Its node has erased the key with which it left, or is about to.
 	}
 	if reason := t.checkKeyProof(validator, proof); reason != protocol.ReasonNone {
@@ -117,7 +117,7 @@ func (t *Transition) changeKeys(validator *protocol.Validator, proof *protocol.K
 	if reason := t.checkKeyProof(validator, proof); reason != protocol.ReasonNone {
 		return reason
 	}
-	if proof.NodeKey != validator.NodeKey && len(validator.FormerNodeKeys) >= protocol.MaxFormerNodeKeys && !t.precedesVersion4 {
+	if proof.NodeKey != validator.NodeKey && len(validator.FormerNodeKeys) >= protocol.MaxFormerNodeKeys && t.rules.ProtectsValidatorKeys {
 		return protocol.ReasonNodeKeyLimit // A signed removal may name the oldest former key.
 	}
 	validator = t.modifyValidator(validator)
@@ -191,7 +191,7 @@ func (t *Transition) changeAdmissions(registry *protocol.Registry, resolution *p
 		revokeAdmission(validator)
 		// Earlier versions admitted former node keys, so one key can name several validators.
 		for index := range registry.Validators {
-			if other := &registry.Validators[index]; !t.precedesVersion4 && slices.Contains(other.FormerNodeKeys, nodeKey) {
+			if other := &registry.Validators[index]; t.rules.ProtectsValidatorKeys && slices.Contains(other.FormerNodeKeys, nodeKey) {
 				revokeAdmission(other)
 			}
 		}
@@ -199,7 +199,7 @@ func (t *Transition) changeAdmissions(registry *protocol.Registry, resolution *p
 	for _, admission := range resolution.Admissions {
 		switch validator := registry.FindValidator(admission.NodeKey); {
 		case validator != nil && validator.Owner != admission.Owner,
-			validator == nil && !t.precedesVersion4 && findByAnyNodeKey(registry, admission.NodeKey) != nil:
+			validator == nil && t.rules.ProtectsValidatorKeys && findByAnyNodeKey(registry, admission.NodeKey) != nil:
 			return protocol.ReasonKeyInUse
 		case validator != nil:
 			validator.IsAdmitted = true

@@ -149,10 +149,10 @@ func TestAdmissionOfAFormerNodeKeyIsRejected(t *testing.T) {
 
 func TestRemovalAppliesToAFormerNodeKeyThatVersion3Admitted(t *testing.T) {
 	f := newFixture(t, 10, 10, 10, 10, 10)
-	f.IsVersion2 = true
+	f.Version = protocol.Version2
 	f.changeNodeKey(0, 7)
 	f.applyOperation(f.approveAdmission(0))
-	f.IsVersion2 = false
+	f.Version = 0
 	f.applyOperation(f.approveResolution(protocol.ResolutionContent{Removals: []protocol.PublicKey{f.getNodeKey(0)}}))
 	require.NotContains(t, f.closeEpoch(1, 2, 3, 4), 0)
 	require.Nil(t, f.getValidator(0))
@@ -200,13 +200,13 @@ func TestBankReferenceIsBookedOnce(t *testing.T) {
 	require.Equal(t, "reference_used", submitAction(protocol.ActionRedeem, 0, "SEPA-7802"))
 	require.Equal(t, f.Network.Genesis.Shards[0].Supply+1000, f.State.SumHoldings())
 
-	f.IsVersion2 = true
+	f.Version = protocol.Version2
 	require.Equal(t, "none", submitAction(protocol.ActionIssue, 0, "SEPA-7802"), "blocks of version 3 must replay")
 }
 
 func TestBlocksOfVersion3ForgetTheOldestNodeKey(t *testing.T) {
 	f := newFixture(t)
-	f.IsVersion2 = true
+	f.Version = protocol.Version2
 	f.changeNodeKey(0, 10)
 	for index := 10; index < 10+protocol.MaxFormerNodeKeys; index++ {
 		f.changeNodeKey(index, index+1)
@@ -218,7 +218,7 @@ func TestBlocksOfVersion3ForgetTheOldestNodeKey(t *testing.T) {
 
 func TestVersion1BlockRejectsRemovalByFormerNodeKey(t *testing.T) {
 	f := newFixture(t)
-	f.IsVersion1 = true
+	f.Version = protocol.Version1
 	f.changeNodeKey(0, 7)
 	require.Empty(t, f.getValidator(7).FormerNodeKeys)
 	f.requireReason(protocol.ReasonUnknownValidator,

@@ -35,15 +35,14 @@ type Transition struct {
 	document *protocol.StakeDocument
 	registry *protocol.Registry
 	isCopied bool
-	// precedesVersion4 selects the rules under which blocks of protocol versions 1 to 3 executed.
-	precedesVersion4 bool
+	rules    *protocol.Rules
 }
 
 // NewTransition starts a block of the epoch of document on registry, which it never modifies.
 func NewTransition(
-	network protocol.NetworkID, document *protocol.StakeDocument, registry *protocol.Registry, precedesVersion4 bool,
+	network protocol.NetworkID, document *protocol.StakeDocument, registry *protocol.Registry, rules *protocol.Rules,
 ) *Transition {
-	return &Transition{network: network, document: document, registry: registry, precedesVersion4: precedesVersion4}
+	return &Transition{network: network, document: document, registry: registry, rules: rules}
 }
 
 // GetRegistry returns the registry with all changes so far: the original pointer if there are none.

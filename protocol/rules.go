@@ -1,0 +1,94 @@
+package protocol
+
+import (
+	"cmp"
+
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// Version is the newest protocol version that this build can execute.
+const Version = 4
+
+// FormatVersion selects the Rules of a block. The zero value stands for Version.
+type FormatVersion uint8
+
+// The versions that have rules of their own. Version 3 added only transactions that version 2 could not decode.
+const (
+	Version1 FormatVersion = 1
+	Version2 FormatVersion = 2
+	Version4 FormatVersion = 4
+)
+
+// StateLayout is the arrangement of the leaves of Header.Accounts; see AccountLink. No block has a lower one than its parent.
+type StateLayout uint8
+
+// State layouts.
+const (
+	// LayoutPlain has one leaf for each account, without a blind.
+	LayoutPlain StateLayout = iota
+	// LayoutPaired has a blinded leaf and then a link leaf for each account.
+	LayoutPaired
+)
+
+// Rules holds every difference between the versions in how a block executes.
+type Rules struct {
+	Version        FormatVersion
+	bodyTagVersion uint8
+	Layout         StateLayout
+	// AcceptsFeeLimits admits transactions of version 2, and reserves the nonces above KeyedNonceBase for payment keys.
+	AcceptsFeeLimits      bool
+	RecordsFormerNodeKeys bool
+	// ProtectsValidatorKeys refuses the reuse of former node keys, and of the keys of a validator that has left.
+	ProtectsValidatorKeys bool
+	// WaitsForSuccessors keeps a leaving member in the committee until enough stake is ready to replace it.
+	WaitsForSuccessors bool
+	// ChecksResolutions rejects a resolution that repeats a bank reference, or sets a fee that its submitter could not pay.
+	ChecksResolutions bool
+	// AcceptsRestartNotices lets the first notice of a block append restart markers.
+	AcceptsRestartNotices bool
+}
+
+// allRules is ordered by version.
+var allRules = buildRules()
+
+func buildRules() []Rules {
+	version1 := Rules{Version: Version1, bodyTagVersion: 1}
+
+	version2 := version1
+	version2.Version, version2.bodyTagVersion, version2.Layout = Version2, 2, LayoutPaired
+	version2.AcceptsFeeLimits, version2.RecordsFormerNodeKeys = true, true
+
+	version4 := version2
+	version4.Version, version4.bodyTagVersion = Version4, 3
+	version4.ProtectsValidatorKeys, version4.WaitsForSuccessors = true, true
+	version4.ChecksResolutions, version4.AcceptsRestartNotices = true, true
+
+	return []Rules{version1, version2, version4}
+}
+
+// GetRules returns the rules of the newest version up to v. The caller must not modify them.
+func (v FormatVersion) GetRules() *Rules {
+	index := len(allRules) - 1
+	for allRules[index].Version > cmp.Or(v, Version) {
+		index--
+	}
+	return &allRules[index]
+}
+
+// IsCurrent reports whether a leader may propose a block of version v.
+func (v FormatVersion) IsCurrent() bool { return v.GetRules().Version == Version }
+
+// codeBodyTag codes v as the tag of a Body. Decoding yields the zero value for Version.
+func (v *FormatVersion) codeBodyTag(c *codec.Codec) {
+	tag := tagBody
+	tag.Version = v.GetRules().bodyTagVersion
+	if encoded := c.Buffer(); c.IsDecoding() {
+		tag.Version, *v = allRules[len(allRules)-1].bodyTagVersion, 0
+		for _, rules := range allRules[:len(allRules)-1] {
+			if len(encoded) >= 4 && encoded[3] == rules.bodyTagVersion {
+				tag.Version, *v = rules.bodyTagVersion, rules.Version
+			}
+		}
+	}
+	c.Tag(tag)
+}
