@@ -102,6 +102,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Payouts under payment keys](payout-keys.md)
 - [A batch commits to its rows](payout-batches.md)
 - [One reading of a payout file](payout-readings.md)
+- [The control total of a payout](payout-totals.md)
 - [One settlement in the browser](browser-sdk.md)
 - [The wallet page stores an intent, not a signed payment](wallet-intents.md)
 - [A wallet's module without a second client](wallet-module.md)

@@ -64,15 +64,16 @@ func newPayCommand() *cobra.Command {
 		Short: "Pay every row of a CSV or .xlsx file exactly once",
 		Long: `Pay every row of a CSV or .xlsx file exactly once.
 
-The file has the columns recipient, amount and optionally reference. It is validated completely before
+The file has a column of addresses, a column of amounts and optionally references. It is paid only if exactly one
+column, in major or minor units, adds up to --total, for which a terminal asks. The file is validated completely before
 anything is paid, and the ledger then records its rows under the batch's name. After a crash or a timeout, run the
 same command again, on any host: no row is paid twice. Other rows under that name are refused; to correct unpaid rows,
 use --withdraw. A file that repeats recent payments is refused, and so is a finished one without --batch.
 The exit code is 0 only if every row is settled, or with --withdraw if every unpaid row is withdrawn.`,
-		Example: `  nalora pay may.csv --decimals 2 --dry-run
-  nalora pay may.csv --decimals 2
-  nalora pay payroll.csv --batch june --duplicate-days 20  # the same rows as last month
-  nalora pay may.csv --decimals 2 --withdraw               # writes the unpaid rows to may.csv.follow-up.xlsx`,
+		Example: `  nalora pay may.csv --total "13771.00 EUR" --dry-run
+  nalora pay may.csv --total "13771.00 EUR"
+  nalora pay may.csv --total "13771.00 EUR" --batch june --duplicate-days 20  # the same rows as last month
+  nalora pay may.csv --total "13771.00 EUR" --withdraw  # writes the unpaid rows to may.csv.follow-up.xlsx`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error { return options.payFile(command, arguments[0]) },
 	}
@@ -150,8 +151,12 @@ func (o *payOptions) payFile(command *cobra.Command, path string) error {
 		return networkErr
 	}
 	o.file.Currency, o.file.ShardCount = o.run.Tariff.Currency, len(wallet.client.GetNetwork().Genesis.Shards)
+	if networkErr != nil {
+		o.file.Currency = wallet.client.GetNetwork().Genesis.Currency
+		o.run.Tariff.Currency = o.file.Currency
+	}
 	o.file.Network, o.file.Payer = wallet.client.GetNetwork().Genesis.ComputeNetworkID(), wallet.account.GetAddress()
-	file, err := readPayoutFile(command.Context(), path, o.file)
+	file, err := o.readFile(command, path)
 	switch {
 	case err != nil:
 		return err
@@ -160,13 +165,11 @@ func (o *payOptions) payFile(command *cobra.Command, path string) error {
 		return o.runFile(command, wallet, file, networkErr)
 	case networkErr != nil:
 		return file.Refusal
-	case file.IsResumable:
-		printOmissions(command, file.Omissions)
 	}
-	if err = o.runFile(command, wallet, file, nil); err != nil && !errors.Is(err, file.Refusal) {
-		return errors.Join(file.Refusal, err)
+	if err = o.runFile(command, wallet, file, nil); err == nil || errors.Is(err, file.Refusal) {
+		return err
 	}
-	return err
+	return errors.Join(file.Refusal, err)
 }
 
 // runFile runs the batch of file, or after networkErr only describes it.
@@ -183,15 +186,15 @@ func (o *payOptions) runFile(command *cobra.Command, wallet *openedWallet, file 
 	defer func() { err = errors.Join(err, journal.Close()) }()
 	switch {
 	case networkErr != nil:
-		return o.printDryRun(command, payoutOutput{Summary: journal.Summarize(), NetworkError: networkErr.Error()},
-			"The currency, the fee, the balance and earlier payments are not checked: "+networkErr.Error())
+		return o.printDryRun(command, file, payoutOutput{Summary: journal.Summarize(), NetworkError: networkErr.Error()},
+			"The fee, the balance and earlier payments are not checked: "+networkErr.Error())
 	case o.run.IsDryRun:
 		o.run.OnStart = func(cost payout.Cost) error {
 			detail := "It would pay "
 			if o.run.Withdraw {
 				detail = "It would withdraw "
 			}
-			return o.printDryRun(command, payoutOutput{Summary: journal.Summarize(), Unpaid: &cost}, detail+o.formatCost(cost))
+			return o.printDryRun(command, file, payoutOutput{Summary: journal.Summarize(), Unpaid: &cost}, detail+o.formatCost(cost))
 		}
 		return payout.Run(command.Context(), journal, wallet.account, o.run)
 	}
@@ -228,19 +231,23 @@ func (o *payOptions) printOutput(command *cobra.Command, output payoutOutput, te
 	return printResult(command, output, "%s", text)
 }
 
-func (o *payOptions) printDryRun(command *cobra.Command, output payoutOutput, detail string) error {
-	o.printNotices(command, output.Summary)
+func (o *payOptions) printDryRun(command *cobra.Command, file *payout.File, output payoutOutput, detail string) error {
+	o.printNotices(command, file, output.Summary)
 	return o.printOutput(command, output, fmt.Sprintf("The file is valid: %s for %s (%s). This run paid nothing.\n%s.",
 		formatCount(output.RowCount, "row"), o.formatAmount(output.Total), formatStatusCounts(output.Summary), detail))
 }
 
-func (o *payOptions) printNotices(command *cobra.Command, summary payout.Summary) {
+func (o *payOptions) printNotices(command *cobra.Command, file *payout.File, summary payout.Summary) {
 	if isJSON(command) {
 		return
 	}
-	if currency := o.run.Tariff.Currency; int(currency.Decimals) != o.file.Decimals && !currency.IsZero() {
-		command.PrintErrf("Amounts are read as minor units: 2500 is %s. For major units pass --decimals %d.\n",
-			o.formatAmount(2500), currency.Decimals)
+	if unit := "minor units"; file.AmountColumn != "" {
+		if currency := o.run.Tariff.Currency; file.Format.Decimals == int(currency.Decimals) && !currency.IsZero() {
+			unit = currency.Code
+		} else if file.Format.Decimals > 0 {
+			unit = "major units"
+		}
+		command.PrintErrf("The amounts are column %s, in %s.\n", file.AmountColumn, unit)
 	}
 	if summary.IdenticalRowCount > 0 {
 		command.PrintErrf("The file has %s identical to an earlier row. Each is a separate payment.\n",
@@ -259,7 +266,7 @@ func (o *payOptions) runPayout(command *cobra.Command, journal *payout.Journal, 
 		verb = "Withdrawing"
 	}
 	o.run.OnStart = func(cost payout.Cost) error {
-		o.printNotices(command, journal.Summarize())
+		o.printNotices(command, journal.File, journal.Summarize())
 		if _, err := os.Stat(o.outputPath); err != nil {
 			// This proves that the path is writable before anything is paid.
 			if err := replaceFile(o.outputPath, journal.WriteResults); err != nil {
@@ -314,6 +321,9 @@ func (o *payOptions) reportSummary(command *cobra.Command, journal *payout.Journ
 			"if a repeat does not find it, use a gateway that keeps older receipts", formatCount(summary.MissingReceiptCount, "row"))
 	case o.run.Withdraw:
 		return errors.New("some unpaid rows are not withdrawn; run the same command again, which then writes the follow-up file")
+	case openCount > 0 && openCount == summary.StatusCounts[client.StatusDebited]:
+		return fmt.Errorf("the recipient's shard has not yet credited %s, which cannot be withdrawn and will be credited once "+
+			"that shard certifies; run the same command again to wait for it", formatCount(openCount, "debited row"))
 	case openCount > 0:
 		return fmt.Errorf("no final result for %s; run the same command again, which pays no row twice, "+
 			"or add --withdraw to cancel what is unpaid", formatCount(openCount, "row"))

@@ -19,7 +19,7 @@ func (o *payOptions) writeFollowUp(journal *payout.Journal, output *payoutOutput
 			"copy those of its lines that the results list as withdrawn into a new file, and correct them there.", nil
 	}
 	var workbook bytes.Buffer
-	if err := journal.WriteFollowUp(&workbook, o.file.AmountFormat); err != nil {
+	if err := journal.WriteFollowUp(&workbook); err != nil {
 		return "", err
 	}
 	err := atomicfile.Create(o.followUpPath, workbook.Bytes(), 0o600)
@@ -27,5 +27,6 @@ func (o *payOptions) writeFollowUp(journal *payout.Journal, output *payoutOutput
 		return fmt.Sprintf("\n%s already exists and was kept. Delete it to have the withdrawn rows written again.", o.followUpPath),
 			journal.CheckFollowUp(o.followUpPath, o.file)
 	}
-	return fmt.Sprintf("\nThe withdrawn rows are in %s. Correct them there, and pay that file under its own name.", o.followUpPath), err
+	return fmt.Sprintf("\nThe withdrawn rows are in %s. Correct them there, and pay that file under its own name, "+
+		"with its own --total.", o.followUpPath), err
 }

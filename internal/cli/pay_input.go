@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"strconv"
@@ -9,15 +11,21 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/internal/cli/wallet/payout"
+	"github.com/nalora/nalora/protocol"
 )
 
 // addInputFlags adds the flags that state how a payout file is read.
 func addInputFlags(command *cobra.Command, options *payout.FileOptions) {
 	flags := command.Flags()
+	flags.Func("total", `the sum of the payments without fees, from the file's source, as an `+"`amount`"+` such as "13771.00 EUR"`,
+		func(value string) error {
+			options.Total = &value
+			return nil
+		})
 	flags.IntVar(&options.Decimals, "decimals", 0,
-		"read amounts as major units with this many decimals (default: whole minor units)")
+		"read amounts as major units with this many decimals (default: the unit that adds up to --total)")
 	flags.StringVar(&options.DecimalSeparator, "decimal-separator", "",
-		`"." or ",", for amounts such as 1,234 that are otherwise ambiguous`)
+		`"." or ",", if --total does not decide amounts such as 1,234`)
 	flags.StringVar(&options.Encoding, "encoding", "",
 		"the `name` of a CSV file's encoding, such as windows-1252 (default: UTF-8)")
 	flags.StringVar(&options.SheetName, "sheet", "", "the `name` of the sheet to pay, if several sheets of a workbook have payments")
@@ -30,10 +38,10 @@ func addInputFlags(command *cobra.Command, options *payout.FileOptions) {
 		})
 	}
 	addColumnFlag("recipient-column", &options.RecipientColumn, "with the addresses to pay")
-	addColumnFlag("amount-column", &options.AmountColumn, "with the amounts to pay")
+	addColumnFlag("amount-column", &options.AmountColumn, "with the amounts, if several add up to --total")
 	addColumnFlag("reference-column", &options.ReferenceColumn, `with the references, or "none"`)
 	addColumnFlag("currency-column", &options.CurrencyColumn, `with the currency of the amounts, or "none"`)
-	flags.Func("expected-total", "refuse the file unless its rows add up to this `amount`, in the unit of its amounts and without fees",
+	flags.Func("expected-total", "--total as an `amount` without a currency, in the unit that --decimals states",
 		func(value string) error {
 			options.ExpectedTotal = &value
 			return nil
@@ -43,9 +51,50 @@ func addInputFlags(command *cobra.Command, options *payout.FileOptions) {
 		options.ExpectedRowCount = &rowCount
 		return err
 	})
+	command.MarkFlagsMutuallyExclusive("total", "expected-total")
 }
 
-// readPayoutFile returns when ctx ends, even during a calculation. The result can have a Refusal.
+// promptTotal asks a person at a terminal for the control total. It returns nil for an empty line.
+func promptTotal(command *cobra.Command, currency protocol.Currency) (*string, error) {
+	text, err := promptLine(command, "Total of the payments, from their source ("+payout.DescribeTotal(currency)+"): ")
+	if err != nil || text == "" {
+		return nil, err
+	}
+	return &text, nil
+}
+
+// promptLine returns the next line of the standard input without its surrounding spaces, or fails when the command's context ends.
+func promptLine(command *cobra.Command, prompt string) (string, error) {
+	command.PrintErr(prompt)
+	lines := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n') // The end of the input is an empty line.
+		lines <- strings.TrimSpace(line)
+	}()
+	select {
+	case line := <-lines:
+		return line, nil
+	case <-command.Context().Done():
+		return "", context.Cause(command.Context())
+	}
+}
+
+// readFile reads the file at path, and asks for a missing total at a terminal. The result can have a Refusal.
+func (o *payOptions) readFile(command *cobra.Command, path string) (*payout.File, error) {
+	file, err := readPayoutFile(command.Context(), path, o.file)
+	lacksTotal := errors.Is(err, payout.ErrNoTotal) || (err == nil && errors.Is(file.Refusal, payout.ErrNoTotal))
+	if !lacksTotal || !isInputTerminal() || isJSON(command) {
+		return file, err
+	}
+	total, promptErr := promptTotal(command, o.file.Currency)
+	if total == nil {
+		return file, cmp.Or(promptErr, err)
+	}
+	o.file.Total = total
+	return readPayoutFile(command.Context(), path, o.file)
+}
+
+// readPayoutFile returns when ctx ends, even during a calculation.
 func readPayoutFile(ctx context.Context, path string, options payout.FileOptions) (*payout.File, error) {
 	var file *payout.File
 	done := make(chan error, 1)

@@ -41,23 +41,23 @@ func TestKilledPayoutResumesAndReconciles(t *testing.T) {
 		file += fmt.Sprintf("%s;0,10;=%d\r\n", payees[index%2], index)
 	}
 	user.writeFile("payout.csv", file)
-	user.requireFailure(`line 4: invalid amount "0,10"`, "pay", "payout.csv")
+	user.requireFailure(`line 4: invalid amount "0,10"`, "pay", "payout.csv", "--total", "30000")
 
 	// With shard 1 stalled the payout cannot finish, so the kill always lands midway.
 	user.signalNodes(network, syscall.SIGSTOP, "validator-1-0", "validator-1-1")
-	firstRun := user.startCommand(nil, "pay", "payout.csv", "--decimals", "2", "--timeout", "5m")
+	firstRun := user.startCommand(nil, "pay", "payout.csv", "--decimals", "2", "--total=300", "--timeout", "5m")
 	user.waitUntil("a row is settled", func() bool { return user.readBalance("payee0.key") != "0" })
-	user.requireFailure("another 'nalora pay' is running", "pay", "payout.csv", "--decimals", "2")
+	user.requireFailure("another 'nalora pay' is running", "pay", "payout.csv", "--decimals", "2", "--total=300")
 	require.NoError(t, firstRun.Process.Kill())
 	require.Error(t, firstRun.Wait())
 	user.signalNodes(network, syscall.SIGCONT, "validator-1-0", "validator-1-1")
 
 	for _, flags := range [][]string{nil, {"--batch", "payout.csv", "--state", "empty", "--output", "payout.results.csv"}} {
-		summary := user.runJSON(append([]string{"pay", "payout.csv", "--decimals", "2"}, flags...)...)
+		summary := user.runJSON(append([]string{"pay", "payout.csv", "--decimals", "2", "--total=300"}, flags...)...)
 		require.Equal(t, map[string]any{"settled": float64(rowCount)}, summary["statuses"])
 		require.Equal(t, strconv.Itoa(3*(rowCount+1)), summary["fees"])
 	}
-	user.requireFailure("had paid these 3000 rows", "pay", "payout.csv", "--decimals", "2", "--json")
+	user.requireFailure("had paid these 3000 rows", "pay", "payout.csv", "--decimals", "2", "--total=300", "--json")
 	results, err := os.ReadFile(user.joinPath("payout.results.csv"))
 	require.NoError(t, err)
 	references := map[string]string{}
@@ -100,20 +100,24 @@ func TestEditedPayoutPaysNoRowTwice(t *testing.T) {
 		user.writeFile(name, "recipient,amount,reference\n"+payee+","+strings.Join(rows, "\n"+payee+",")+"\n")
 	}
 	writePayout("may.csv", "1,007", "10,rent")
-	require.Contains(t, user.runCommand("pay", "may.csv", "--dry-run"), "2 rows for 11 minor units (2 pending)")
+	require.Contains(t, user.runCommand("pay", "may.csv", "--total=11", "--dry-run"), "2 rows for 11 minor units (2 pending)")
 	writePayout("may.csv", "10,rent", "100,late", "1,007")
-	batchName := user.runJSON("pay", "may.csv")["batch"].(string)
+	batchName := user.runJSON("pay", "may.csv", "--total=111")["batch"].(string)
 
 	require.NoError(t, os.Remove(user.joinPath("may.results.csv")))
 	writePayout("copy.csv", "1,7", "10,rent", "100,late")
-	user.requireFailure("resemble 3 of the 3 unpaid rows", "pay", "copy.csv", "--dry-run")
-	user.requireFailure("on the ledger", "pay", "copy.csv", "--state", "empty")
-	user.requireFailure("had paid these 3 rows", "pay", "may.csv", "--state", "empty")
-	user.requireFailure("the value is empty", "pay", "may.csv", "--batch", "")
-	for _, rows := range [][]string{{"1,7", "10,rent", "100,late"}, {"1,007", "10,rent"}, {"1,007", "10,rent", "100,late", "100,late"}} {
+	user.requireFailure("resemble 3 of the 3 unpaid rows", "pay", "copy.csv", "--total=111", "--dry-run")
+	user.requireFailure("on the ledger", "pay", "copy.csv", "--total=111", "--state", "empty")
+	user.requireFailure("had paid these 3 rows", "pay", "may.csv", "--total=111", "--state", "empty")
+	user.requireFailure("the value is empty", "pay", "may.csv", "--total=111", "--batch", "")
+	for total, rows := range map[string][]string{
+		"111": {"1,7", "10,rent", "100,late"}, "11": {"1,007", "10,rent"}, "211": {"1,007", "10,rent", "100,late", "100,late"},
+	} {
 		writePayout("copy.csv", rows...)
-		user.requireFailure("the batch has other rows", "pay", "copy.csv", "--batch", batchName, "--allow-duplicates")
-		user.requireFailure("the batch has other rows", "pay", "copy.csv", "--batch", batchName, "--allow-duplicates", "--state", "empty")
+		user.requireFailure("the batch has other rows",
+			"pay", "copy.csv", "--total", total, "--batch", batchName, "--allow-duplicates")
+		user.requireFailure("the batch has other rows",
+			"pay", "copy.csv", "--total", total, "--batch", batchName, "--allow-duplicates", "--state", "empty")
 	}
 
 	// The payment keys belong to the account, not to its key file.
@@ -121,20 +125,21 @@ func TestEditedPayoutPaysNoRowTwice(t *testing.T) {
 	nextWallet := filepath.Join(filepath.Dir(network.Wallet), "next.key")
 	user.runCommand("wallet", "new", "--address", address, "--wallet", nextWallet)
 	user.runCommand("wallet", "rotate-key", nextWallet)
-	user.runCommand("pay", "may.csv", "--wallet", nextWallet, "--batch", batchName, "--state", "rotated")
+	user.runCommand("pay", "may.csv", "--total=111", "--wallet", nextWallet, "--batch", batchName, "--state", "rotated")
 	require.Equal(t, "111", user.readBalance("payee.key"))
 
-	user.requireFailure("--allow-duplicates", "pay", "may.csv", "--wallet", nextWallet, "--batch", "june")
+	user.requireFailure("--allow-duplicates", "pay", "may.csv", "--total=111", "--wallet", nextWallet, "--batch", "june")
 	for range 2 {
 		require.Equal(t, "june.results.csv",
-			user.runJSON("pay", "may.csv", "--wallet", nextWallet, "--batch", "june", "--allow-duplicates")["results"])
+			user.runJSON("pay", "may.csv", "--total=111", "--wallet", nextWallet, "--batch", "june",
+				"--allow-duplicates")["results"])
 	}
 	for _, name := range []string{"/payroll/07/rows.csv", "/payroll/08/rows.csv", "/payroll/08/rows.csv"} {
-		user.runCommand("pay", "may.csv", "--wallet", nextWallet, "--batch", name, "--allow-duplicates")
+		user.runCommand("pay", "may.csv", "--total=111", "--wallet", nextWallet, "--batch", name, "--allow-duplicates")
 	}
 	require.Equal(t, "444", user.readBalance("payee.key"))
 
-	for _, arguments := range [][]string{{"statement"}, {"pay", "may.csv"}} {
+	for _, arguments := range [][]string{{"statement"}, {"pay", "may.csv", "--total=111"}} {
 		for _, path := range []string{"payee.key", "may.csv", "net"} {
 			user.requireFailure("pass another --output", append(arguments, "--wallet", nextWallet, "--output", path)...)
 		}
@@ -157,7 +162,8 @@ func TestHostsThatShareOnlyKeyPayEachRowOnce(t *testing.T) {
 		slices.Reverse(rows)
 		user.writeFile(host+".csv", "recipient,amount,reference\n"+strings.Join(rows, ""))
 		hosts.Go(func() error {
-			if _, stderr, err := user.tryCommand("pay", host+".csv", "--batch", "2027-06", "--state", host); err != nil {
+			_, stderr, err := user.tryCommand("pay", host+".csv", "--total=3500", "--batch", "2027-06", "--state", host)
+			if err != nil {
 				return fmt.Errorf("host %s: %w: %s", host, err, stderr)
 			}
 			return nil
@@ -175,7 +181,7 @@ func TestWithdrawnRowsArePaidOnlyByFollowUp(t *testing.T) {
 	payee := user.createWallet("payee.key", "0")
 	user.writeFile("rows.csv", "recipient,amount,reference\n"+payee+",0.07,007\n"+payee+",10,=1+1\n")
 	buildArguments := func(batchName string, flags ...string) []string {
-		return append([]string{"pay", "rows.csv", "--decimals", "2", "--batch", batchName}, flags...)
+		return append([]string{"pay", "rows.csv", "--decimals", "2", "--total=10.07", "--batch", batchName}, flags...)
 	}
 	user.requireFailure("pass --max-fee 3", buildArguments("april", "--max-fee", "2")...)
 	user.runCommand(buildArguments("april", "--max-fee", "3")...)
@@ -191,8 +197,9 @@ func TestWithdrawnRowsArePaidOnlyByFollowUp(t *testing.T) {
 	require.Contains(t, user.runCommand(buildArguments("2027/05", "--withdraw", "--state", "other")...), "already exists and was kept")
 	user.requireFailure("will never pay its 2 withdrawn rows", buildArguments("2027/05", "--retry-rejected", "--state", "empty")...)
 	require.Equal(t, "1007", user.readBalance("payee.key"))
-	user.runCommand("pay", followUp, "--decimals", "2", "--allow-duplicates")
-	user.requireFailure("had paid these 2 rows", "pay", followUp, "--decimals", "2", "--allow-duplicates", "--state", "other")
+	user.runCommand("pay", followUp, "--decimals", "2", "--total=10.07", "--allow-duplicates")
+	user.requireFailure("had paid these 2 rows",
+		"pay", followUp, "--decimals", "2", "--total=10.07", "--allow-duplicates", "--state", "other")
 	require.Equal(t, "2014", user.readBalance("payee.key"))
 }
 
@@ -201,12 +208,12 @@ func TestDryRunWithoutNetworkChecksFile(t *testing.T) {
 	user := newTerminal(t)
 	network := user.startDevnet("--shards=1", "--validators=1", "--gateways=1", "--fee=3")
 	user.writeFile("may.csv", "name,recipient,amount\nAnna,"+user.createWallet("payee.key", "0")+",2500\n")
-	require.Subset(t, user.runJSON("pay", "may.csv", "--dry-run"), map[string]any{
+	require.Subset(t, user.runJSON("pay", "may.csv", "--total=2500", "--dry-run"), map[string]any{
 		"unpaid": map[string]any{"rows": 1.0, "amount": "2500", "fees": "6"}, "ignored_columns": []any{"name"},
 	})
 	require.NoError(t, network.command.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, network.command.Wait())
-	summary := user.runJSON("pay", "may.csv", "--dry-run", "--timeout", "2s")
+	summary := user.runJSON("pay", "may.csv", "--total=2500", "--dry-run", "--timeout", "2s")
 	require.Equal(t, "2500", summary["total"])
 	require.Contains(t, summary, "network_error")
 }
@@ -237,6 +244,8 @@ func TestStatementFilesKeepText(t *testing.T) {
 
 	require.NoError(t, excelize.NewFile().SaveAs(user.joinPath("other.xlsx")))
 	user.requireFailure("is not an output of this command", "statement", "--output", "other.xlsx")
+	user.requireFailure("names no format", "statement", "--output", "may.pdf")
+	user.requireFailure(`means "xlsx"`, "statement", "--output", "may.xlsx", "--format", "csv")
 	user.requireFailure("the period has not ended", "statement", "--before", "2099-01-01", "--output", "future.csv")
 	require.NoFileExists(t, user.joinPath("future.csv"))
 }
@@ -247,11 +256,13 @@ func TestAmountsAreShownInCurrency(t *testing.T) {
 	user.startDevnet("--shards=1", "--validators=1", "--gateways=1", "--fee=5", "--currency=EUR", "--currency-decimals=2")
 	payee := user.createWallet("payee.key", "0")
 	user.writeFile("dollars.csv", "recipient,amount,currency\n"+payee+",2500,USD\n")
-	user.requireFailure("the network's is EUR", "pay", "dollars.csv")
+	user.requireFailure("the network's is EUR", "pay", "dollars.csv", "--total", "25 EUR")
 	user.writeFile("may.csv", "recipient,amount\n"+payee+",2500\n")
-	stdout, stderr, err := user.tryCommand("pay", "may.csv")
+	user.requireFailure("needs a control total", "pay", "may.csv")
+	user.requireFailure("needs a control total", "pay", "may.csv", "--decimals", "2", "--dry-run")
+	stdout, stderr, err := user.tryCommand("pay", "may.csv", "--total", "25.00 EUR")
 	require.NoError(t, err, stderr)
-	require.Contains(t, stderr, "2500 is 25.00 EUR")
+	require.Contains(t, stderr, `The amounts are column B ("amount"), in minor units.`)
 	require.Contains(t, stderr, "Paying 25.00 EUR in 1 row, and 0.10 EUR in fees")
 	require.Contains(t, stdout, "Settled 25.00 EUR of 25.00 EUR, with 0.10 EUR in fees")
 	require.Contains(t, user.runCommand("statement", "--output", "may.xlsx"), "The balance changed by -25.10 EUR")

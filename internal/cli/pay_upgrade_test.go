@@ -25,6 +25,10 @@ func TestBatchesOfEarlierVersionsAreNeverPaidAgain(t *testing.T) {
 		user.writeFile("edited-"+name, strings.ReplaceAll(string(text), ",v", ",edited v"))
 	}
 
+	totals := map[string]string{
+		"v1-named.csv": "4", "v1-unnamed.csv": "12", "v1-heading.csv": "64",
+		"v2-named.csv": "400", "v2-unnamed.csv": "1200", "v2-absolute.csv": "3000",
+	}
 	for _, test := range []struct{ arguments, expectedError string }{
 		{"v1-named.csv --batch january", ""},
 		{"edited-v1-named.csv --batch january", "the batch has other rows"},
@@ -41,6 +45,7 @@ func TestBatchesOfEarlierVersionsAreNeverPaidAgain(t *testing.T) {
 		{"edited-v2-absolute.csv --batch /payroll/2027-04/payroll.csv", `pass --batch "payroll.csv"`},
 		{"v2-absolute.csv --batch payroll.csv", ""},
 	} {
+		total := totals[strings.TrimPrefix(strings.Fields(test.arguments)[0], "edited-")]
 		hosts := []string{"--wallet firm/wallet.key", "--wallet firm/wallet.key --state empty"}
 		if strings.Contains(test.arguments, "v1-") {
 			hosts = append(hosts, "--wallet late-firm/wallet.key", "--wallet late-firm/wallet.key --state empty")
@@ -49,8 +54,10 @@ func TestBatchesOfEarlierVersionsAreNeverPaidAgain(t *testing.T) {
 			arguments := strings.Fields("pay --allow-duplicates " + test.arguments + " " + host)
 			if test.expectedError == "" {
 				user.runCommand(arguments...)
+				user.runCommand(append(arguments, "--total", total)...)
 			} else {
-				user.requireFailure(test.expectedError, arguments...)
+				user.requireFailure("this run paid nothing", arguments...)
+				user.requireFailure(test.expectedError, append(arguments, "--total", total)...)
 			}
 			require.NoError(t, os.RemoveAll(user.joinPath("empty")))
 		}

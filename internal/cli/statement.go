@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,6 +19,10 @@ import (
 	"github.com/nalora/nalora/internal/cli/wallet/statement"
 	"github.com/nalora/nalora/protocol"
 )
+
+var statementExtensions = map[string]statement.Format{
+	".csv": statement.FormatCSV, ".json": statement.FormatJSON, ".xlsx": statement.FormatXLSX,
+}
 
 type statementOptions struct {
 	wallet                   walletFlags
@@ -58,15 +64,22 @@ With --follow the command is a feed that runs until it is interrupted.`,
 	return command
 }
 
-func (o *statementOptions) getDefaultFormat(command *cobra.Command) statement.Format {
-	if o.outputPath == "" && isJSON(command) {
-		return statement.FormatJSON
+// selectFormat fails if the extension of --output is unknown, or names another format than --format.
+func (o *statementOptions) selectFormat(command *cobra.Command) (statement.Format, error) {
+	extension := strings.ToLower(filepath.Ext(o.outputPath))
+	implied, isKnown := statementExtensions[extension]
+	switch format := o.request.Format; {
+	case format != "" && isKnown && format != implied:
+		return "", fmt.Errorf("--format is %q, but the extension %s of --output means %q", format, extension, implied)
+	case format != "" || isKnown:
+		return cmp.Or(format, implied), nil
+	case o.outputPath == "" && isJSON(command):
+		return statement.FormatJSON, nil
+	case extension == "" || extension == ".txt":
+		return statement.FormatCSV, nil
 	}
-	extension := statement.Format(strings.ToLower(strings.TrimPrefix(filepath.Ext(o.outputPath), ".")))
-	if extension == statement.FormatJSON || extension == statement.FormatXLSX {
-		return extension
-	}
-	return statement.FormatCSV
+	return "", fmt.Errorf("the extension %.20q of --output names no format; use one of %s, or pass --format",
+		extension, strings.Join(slices.Sorted(maps.Keys(statementExtensions)), ", "))
 }
 
 func (o *statementOptions) runStatement(command *cobra.Command) (err error) {
@@ -76,7 +89,14 @@ func (o *statementOptions) runStatement(command *cobra.Command) (err error) {
 	if o.request.Period, err = statement.ParsePeriod(o.from, o.before); err != nil {
 		return err
 	}
-	o.request.Format = cmp.Or(o.request.Format, o.getDefaultFormat(command))
+	if o.outputPath != "" {
+		if err := checkReplaceable(o.outputPath, statement.CSVHeaderPrefix, statement.JSONHeader); err != nil {
+			return err
+		}
+	}
+	if o.request.Format, err = o.selectFormat(command); err != nil {
+		return err
+	}
 	wallet, err := o.wallet.openWallet(command)
 	if err != nil {
 		return err
@@ -105,9 +125,6 @@ func (o *statementOptions) runStatement(command *cobra.Command) (err error) {
 }
 
 func (o *statementOptions) writeStatementFile(command *cobra.Command, account *client.Account) error {
-	if err := checkReplaceable(o.outputPath, statement.CSVHeaderPrefix, statement.JSONHeader); err != nil {
-		return err
-	}
 	var summary *jsonview.Statement
 	err := replaceFile(o.outputPath, func(output io.Writer) (err error) {
 		if o.request.Format == statement.FormatCSV {

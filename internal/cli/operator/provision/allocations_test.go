@@ -23,13 +23,14 @@ func TestAmbiguousAllocationsAreRefused(t *testing.T) {
 		return data.String()
 	}
 	for expectedError, allocations := range map[string]string{
-		"€ is a major unit":          expandAddresses("Address,Balance (€)\n@,24500\n"),
-		"line 1 is a row":            expandAddresses("@,\"2,450,000\"\naddress,balance\n^,100000\n"),
-		"2,450 is either one amount": expandAddresses("address,balance,firm,note\n@,2,450,000\n^,100000\n"),
-		"the network's is EUR":       expandAddresses("address,balance,currency\n@,5,USD\n"),
-		"two balance columns":        expandAddresses("address,balance,Corrected balance\n@,5,6\n"),
-		"two address columns":        expandAddresses("address,balance,New wallet\n@,5,^\n"),
-		"labelled as a total":        expandAddresses("name,address,balance\nLi,@,5\nTotal,^,5\n"),
+		"€ is a major unit":            expandAddresses("Address,Balance (€)\n@,24500\n"),
+		"line 1: EUR is a major unit":  expandAddresses("All amounts in EUR\naddress,balance\n@,24500\n"),
+		"line 1 is a row":              expandAddresses("@,\"2,450,000\"\naddress,balance\n^,100000\n"),
+		`B ("balance") and C ("firm")`: expandAddresses("address,balance,firm,note\n@,2,450,000\n^,100000\n"),
+		"the network's is EUR":         expandAddresses("address,balance,currency\n@,5,USD\n"),
+		"two balance columns":          expandAddresses("address,balance,Corrected balance\n@,5,6\n"),
+		"two address columns":          expandAddresses("address,balance,New wallet\n@,5,^\n"),
+		"labelled as a total":          expandAddresses("name,address,balance\nLi,@,5\nTotal,^,5\n"),
 		"is hidden": writeWorkbook(func(workbook *excelize.File) error {
 			return workbook.SetColVisible("Sheet1", "B", false)
 		}),

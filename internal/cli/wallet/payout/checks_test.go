@@ -149,10 +149,11 @@ func TestWithdrawnRowsAreNeverPaidAndFormFollowUp(t *testing.T) {
 	defer journal.Close()
 	for _, format := range []spreadsheet.AmountFormat{{}, {Decimals: 2}, {Decimals: 2, DecimalSeparator: ","}} {
 		var workbook bytes.Buffer
-		require.NoError(t, journal.WriteFollowUp(&workbook, format))
+		file.Format = format
+		require.NoError(t, journal.WriteFollowUp(&workbook))
 		path := filepath.Join(t.TempDir(), "follow-up.xlsx")
 		require.NoError(t, os.WriteFile(path, workbook.Bytes(), 0o600))
-		followUp, err := payout.ReadFile(path, payout.FileOptions{AmountFormat: format, Currency: euro, ShardCount: 2})
+		followUp, err := readWithOwnTotal(path, payout.FileOptions{AmountFormat: format, Currency: euro, ShardCount: 2})
 		require.NoError(t, err)
 		paid := ledger.debits[0]
 		require.ElementsMatch(t, listPayments(file),

@@ -40,7 +40,7 @@ func listColumns(options FileOptions) []spreadsheet.Column {
 			Selection: options.RecipientColumn, FlagName: "--recipient-column",
 		},
 		columnAmount: {
-			Names: []string{"amount"}, IsRequired: true, IsAmount: true,
+			Names: []string{"amount"}, IsAmount: true, IsChosenByTotal: true,
 			IsSynonym: func(heading string) bool { return spreadsheet.IsAmountHeading(heading, options.Currency.Code) },
 			Selection: options.AmountColumn, FlagName: "--amount-column",
 		},

@@ -11,7 +11,6 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/cli/wallet/payout"
-	"github.com/nalora/nalora/protocol"
 )
 
 // requireTextReading is testWorkbook.requireReading for a CSV file.
@@ -26,46 +25,10 @@ func requireTextReading(t *testing.T, text, expected string) {
 	require.Equal(t, expected, fmt.Sprint(file.Total), text)
 }
 
-func TestTotalWithRecipientIsRefused(t *testing.T) {
-	const refusal, unlabelled = "error: is labelled as a total", "error: can be a subtotal"
-	for rows, expected := range map[string]string{
-		"Alpha,@,100\nAlpha Total,@,100\nBeta,^,200":                            refusal,
-		"Alpha,@,100\nBeta,^,200\nBeta,^,50\nSubtotal,^,250":                    refusal,
-		"Total,@,350\nAlpha,@,100\nBeta,^,200\nBeta,^,50":                       refusal,
-		"Alpha,@,10\nBeta,^,200\nAlpha,@,30\nAlpha Ergebnis,@,40":               refusal,
-		"Li,^,7\nA,@,33\nB,@,33\nC,@,33\nSous-total,@,100":                      refusal,
-		"Total Energies,@,100\nTotal Energies Total,@,100":                      refusal,
-		"Alpha,^,70\nTotal Energies,@,100\nTotal Energies,@,100":                "270",
-		"Li,^,100\nWing Sum Chan,@,100\nTotal Energies,^,100\nAl,@,100\nLi,^,7": "407",
-		"Alpha,@,70\nAlpha,@,30\n,@,100\nBeta,^,200":                            unlabelled,
-		"Beta,^,5\n,@,100\nAlpha,@,70\nAlpha,@,30":                              unlabelled,
-		"Alpha,@,70\n,@,70\nBeta,^,30\n,^,30":                                   unlabelled,
-		"Alpha,@,70\nAlpha,@,30\nAlpha,@,100":                                   "200",
-		"Alpha,@,70\nAlpha,@,30\n,^,100":                                        "200",
-		"Alpha,@,70\n,@,30\n,@,100\n,@,100":                                     "300",
-		"Alpha,@,70\n,@,70\nBeta,^,30":                                          "170",
-		"Lump sum 2,@,100\nLump sum 3,@,100":                                    "200",
-		"Li,^,100\nZwischentotal,@,100":                                         refusal,
-		"Summer camp,@,100\nTotally Tiles,@,100\nSuma Reddy,@,100":              "300",
-	} {
-		requireTextReading(t, "Name,Recipient,Amount\n"+rows, expected)
-	}
-	for formula, expected := range map[string]string{
-		"SUBTOTAL(9,$B$2:B2)": "error: adds up other amounts", "SUM(D3:E3)": "1; 1", "SUM(Hours!B2:B9)": "1; 1", "B2": "1; 1",
-		"SUBTOTAL(109,Invoices[Amount])": refusal, "B1+B2": refusal, "SUM(B2)": refusal,
-		"SUM(Sheet1!B2:B2)": "error: adds up other amounts", "SUMPRODUCT(B2:B2)": refusal,
-	} {
-		sheet := formatTable(formatRow("@", "1"), formatRow("@", "<c><f>"+formula+"</f><v>1</v></c>"))
-		testWorkbook{sheets: []string{sheet}}.requireReading(t, minorUnits, expected)
-	}
-}
-
 func TestShiftedRowIsRefusedWithEveryDelimiter(t *testing.T) {
 	const refusal = "error: the row has more cells"
 	for text, expected := range map[string]string{
 		"Recipient;Ref;Amount;Note\n@;a;120;\n@;b 17;18;75;\n": refusal,
-		"Recipient;Ref;Amount;Note\n@;a;120\n@;b 17;18;75\n":   refusal,
-		"Recipient;Ref;Amount;Note\n@;b 17;18;75;\n":           refusal,
 		"Recipient;Amount;Ref;Note\n@;120;a\n@;75;b;c\n":       refusal,
 		"Recipient;Ref;Amount;Note\n@;a;120;\n@;b;75;18\n":     "195",
 		"Recipient;Ref;Amount;Note\n@;a;120\n@;b;75;late\n":    "195",
@@ -170,7 +133,7 @@ func TestBatchOfFileThatIsNowRefusedIsNeverPaidAgain(t *testing.T) {
 		},
 		numberFormat: `"INV-2027-"0000`,
 	}.writeFile(t)
-	_, refusal := payout.ReadFile(path, minorUnits)
+	_, refusal := readWithOwnTotal(path, minorUnits)
 	file, err := payout.ReadRefusedFile(path, minorUnits, refusal)
 	require.NoError(t, err)
 	ledger := newMockLedger()
@@ -228,42 +191,29 @@ func TestEveryStatementOfUnitIsChecked(t *testing.T) {
 		"Amounts in US dollars\nRecipient;Amount\n@;1\n":                                                   foreign,
 		"Currency:;$\nRecipient;Amount\n@;1\n":                                                             foreign,
 		"Recipient;Amount\n@;1\nAll amounts in usd;\n":                                                     foreign,
-		"Recipient;Amount\n@;1\nAmounts in thousands;\n":                                                   "error: can scale the amounts",
 		"Recipient;Amount;Invoice currency\n@;1;Swiss francs\n":                                            foreign,
 		"Recipient;Amount;Invoice currency\n@;1;Danish kroner\n":                                           "error: is unknown",
 		"ADP export for ALL staff, by Ron, in cents\nRecipient;Amount\n@;1\nTotal (€);1\nPaid in euros;\n": "1",
 		"Currency:;Sterling;Date:\nRecipient;Amount\n@;1\n":                                                foreign,
-		"Beträge in Mio Euro\nRecipient;Amount\n@;1\n":                                                     "error: can scale the amounts",
 		"Sterling payroll\nRecipient;Amount\n@;1\n":                                                        foreign,
 		"Recipient;Amount;Team\n@;1;PHP\n@;5;Sales\n":                                                      "6",
 	} {
 		requireTextReading(t, text, expected)
 	}
-	_, err := readText(t, "All amounts in cents\nRecipient;Amount\n@;1\n", majorUnits)
-	require.ErrorContains(t, err, "names minor units")
-	options := minorUnits
-	options.AmountColumn, options.CurrencyColumn = "B", "none"
-	for heading, expectedErrors := range map[string][2]string{ // Without and with --decimals.
-		"amount_eur_cents": {"", "names minor units"}, "amountCents": {"", "names minor units"}, "Amount (Euro)": {"major unit", ""},
-		"amount_cents_usd": {"network's is EUR", "names minor units"}, "AmountUSD": {"network's is EUR", "network's is EUR"},
-		"Amount (EUR/USD)": {"major unit", "network's is EUR"}, "Amount (k)": {"scales", "scales"},
+	for heading, expected := range map[string]string{
+		"amount_eur_cents": "1250", "amountCents": "1250", "Amount (Euro)": "error: major unit", "amount_cents_usd": foreign,
+		"AmountUSD": foreign, "Kwota (zł)": foreign, "Amount (Ft)": foreign, "Pay in pesos": foreign,
 	} {
-		for index, expectedError := range expectedErrors {
-			options.Decimals = 2 * index
-			if _, err := readText(t, "Recipient;"+heading+";Home currency\n@;1250;USD\n", options); expectedError == "" {
-				require.NoError(t, err, heading)
-			} else {
-				require.ErrorContains(t, err, expectedError, heading)
-			}
+		options := withTotal(minorUnits, 1250)
+		options.CurrencyColumn = "none"
+		file, err := readText(t, "Recipient;"+heading+";Home currency\n@;1250;USD\n", options)
+		if expectedError, isError := strings.CutPrefix(expected, "error: "); isError {
+			require.ErrorContains(t, err, expectedError, heading)
+		} else {
+			require.NoError(t, err, heading)
+			require.Equal(t, expected, formatRows(t, file))
 		}
 	}
-}
-
-func TestUnquotedThousandsOfWholeUnitsAreRefused(t *testing.T) {
-	yen := payout.FileOptions{Currency: protocol.Currency{Code: "JPY"}, ShardCount: 2}
-	_, err := readText(t, "recipient,amount,reference\n@,250,500\n", yen)
-	require.ErrorContains(t, err, "250,500 is either one amount")
-	requireTextReading(t, "recipient,amount,reference\n@,250,500\n@,310,000\n", "error: is either one amount")
 }
 
 func TestResultsFileIsNotPaid(t *testing.T) {
@@ -349,16 +299,6 @@ func TestEmptyResultThatDependsOnTheDateNeedsConfirmation(t *testing.T) {
 		empty := `<c t="str"><f>IF(1&lt;=` + date + `,7,"")</f><v></v></c>`
 		testWorkbook{sheets: []string{formatTable(formatRow("@", "5"), formatRow("<c/>", empty))}}.requireReading(t, minorUnits, expected)
 	}
-}
-
-func TestTotalInSharedFormulaOrOtherColumnIsRefused(t *testing.T) {
-	header := formatRow("Recipient", "Hours", "Amount")
-	sheet := formatSheet(header, formatRow("@", "1", "70"), formatRow("@", "2", "30"),
-		formatRow("@", `<c><f t="shared" si="0" ref="B4:C4">SUM(B2:B3)</f><v>3</v></c>`, `<c><f t="shared" si="0"/><v>100</v></c>`))
-	testWorkbook{sheets: []string{sheet}}.requireReading(t, minorUnits, "error: adds up other amounts")
-	sheet = formatSheet(header, formatRow("@", "70", "70"), formatRow("@", "30", "30"),
-		formatRow("@", `<c><f>SUM(B2:B3)</f><v>100</v></c>`, `<c><f>B4</f><v>100</v></c>`))
-	testWorkbook{sheets: []string{sheet}}.requireReading(t, minorUnits, "error: is labelled as a total")
 }
 
 func TestOnlyKnownFormulasConfirmAnOutdatedResult(t *testing.T) {

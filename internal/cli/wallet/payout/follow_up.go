@@ -51,9 +51,10 @@ func (j *Journal) IsClosed() bool {
 	return len(j.selectRows(func(state *RowState) bool { return state.isOpen() || state.Reason == reasonNoReceipt })) == 0
 }
 
-// WriteFollowUp writes the withdrawn rows as a workbook that ReadFile reads with format. Its cells are text, so that a spreadsheet
+// WriteFollowUp writes the withdrawn rows as a workbook in the unit of the batch's file. Its cells are text, so that a spreadsheet
 // neither converts nor evaluates a reference. The batch must be closed, so that every host writes the same rows.
-func (j *Journal) WriteFollowUp(output io.Writer, format spreadsheet.AmountFormat) (err error) {
+func (j *Journal) WriteFollowUp(output io.Writer) (err error) {
+	format := j.File.Format
 	if !j.IsClosed() {
 		return errors.New("the batch has rows that are neither paid nor withdrawn")
 	}
@@ -74,7 +75,7 @@ func (j *Journal) WriteFollowUp(output io.Writer, format spreadsheet.AmountForma
 	}
 	amountHeading := "amount"
 	if format.Decimals == 0 {
-		amountHeading = "amount in minor units" // With this heading, --decimals is refused.
+		amountHeading = "amount in minor units" // With this heading, a total in the wrong unit is refused.
 	}
 	err = errors.Join(workbook.SetCustomProps(excelize.CustomProperty{Name: originProperty, Value: j.formatOrigin()}),
 		sheet.SetColWidth(1, 3, followUpColumnWidth), writeRow("recipient", amountHeading, "reference"))
@@ -134,6 +135,6 @@ func (j *Journal) hasWithdrawnRows(path string, options FileOptions) bool {
 	for _, index := range j.selectRows(func(state *RowState) bool { return state.Status == StatusWithdrawn }) {
 		withdrawn = append(withdrawn, j.File.Rows[index])
 	}
-	file, err := ReadFile(path, FileOptions{AmountFormat: options.AmountFormat, Currency: options.Currency, ShardCount: options.ShardCount})
+	file, err := readFile(path, FileOptions{AmountFormat: j.File.Format, Currency: options.Currency, ShardCount: options.ShardCount})
 	return err == nil && computeCommitmentReference(file.Rows) == computeCommitmentReference(withdrawn)
 }

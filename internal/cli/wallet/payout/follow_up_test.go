@@ -27,7 +27,7 @@ func withdrawText(t *testing.T, batchName, text string, options payout.FileOptio
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, journal.Close()) })
 	var workbook bytes.Buffer
-	require.NoError(t, journal.WriteFollowUp(&workbook, options.AmountFormat))
+	require.NoError(t, journal.WriteFollowUp(&workbook))
 	followUpPath = filepath.Join(t.TempDir(), payout.BuildFollowUpName(batchName))
 	require.NoError(t, os.WriteFile(followUpPath, workbook.Bytes(), 0o600))
 	return journal, followUpPath
@@ -37,7 +37,7 @@ func TestFollowUpBelongsToOneAccountNetworkAndBatch(t *testing.T) {
 	const text, foreignFile = "recipient,amount\n@,5\n", "is not known to be the follow-up file"
 	journal, path := withdrawText(t, "june", text, minorUnits)
 	require.NoError(t, journal.CheckFollowUp(path, minorUnits))
-	_, err := payout.ReadFile(path, majorUnits)
+	_, err := readWithOwnTotal(path, majorUnits)
 	require.ErrorContains(t, err, "names minor units")
 
 	otherAccount, otherNetwork := minorUnits, minorUnits
@@ -45,7 +45,7 @@ func TestFollowUpBelongsToOneAccountNetworkAndBatch(t *testing.T) {
 	for _, options := range []payout.FileOptions{otherAccount, otherNetwork} {
 		other, _ := withdrawText(t, "june", text, options)
 		require.ErrorContains(t, other.CheckFollowUp(path, options), foreignFile)
-		_, err := payout.ReadFile(path, options)
+		_, err := readWithOwnTotal(path, options)
 		require.ErrorContains(t, err, "it is a follow-up file of")
 	}
 	otherBatch, _ := withdrawText(t, "June", text, minorUnits)
@@ -66,7 +66,7 @@ func TestFollowUpKeepsEveryReferenceAndAmount(t *testing.T) {
 	options.Decimals = 3
 	journal, path := withdrawText(t, "may",
 		"recipient,amount,reference\n@,12.5,PO_x0041_x0042_7\n@,1,a\vb\x7f\x01c\n@,1,_x0041\vx0042_\n@,1,\"a\nb\tc\"\n", options)
-	followUp, err := payout.ReadFile(path, options)
+	followUp, err := readWithOwnTotal(path, options)
 	require.NoError(t, err)
 	require.Equal(t, listPayments(journal.File), listPayments(followUp))
 }

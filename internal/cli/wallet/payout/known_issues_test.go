@@ -22,17 +22,6 @@ func TestKnownIssueSimilarReferenceIsRefused(t *testing.T) {
 	assert.NoError(knownissue.ExpectFailure(t), runWithPayer(t, buildFile("may", "1 INV-101-1"), ledger, 0))
 }
 
-func TestKnownIssueUnmarkedSubtotalIsPaid(t *testing.T) {
-	if file, err := readText(t, "Name,Recipient,Amount\nAlpha,@,70\nAlpha,@,30\nAlpha,@,100", minorUnits); err == nil {
-		assert.EqualValues(knownissue.ExpectFailure(t), 100, file.Total, "the last row is the subtotal of the others")
-	}
-}
-
-func TestKnownIssueUnreadUnitIsIgnored(t *testing.T) {
-	_, err := readText(t, "Recipient;Amount;Asset\n@;1250.00;USD\n@;80.00;USDC", majorUnits)
-	assert.Error(knownissue.ExpectFailure(t), err, "the network's currency is EUR")
-}
-
 func TestKnownIssueBatchesWithoutRowsRefuseEachOther(t *testing.T) {
 	ledger, monday, tuesday := newMockLedger(), buildFile("monday", "1 power"), buildFile("tuesday", "3 rent")
 	var mondayErr, tuesdayErr error

@@ -18,15 +18,15 @@ func ReadRefusedFile(path string, options FileOptions, refusal error) (*File, er
 	if errors.Is(refusal, spreadsheet.ErrCalculationTimeout) {
 		return nil, refusal
 	}
-	if errors.Is(refusal, spreadsheet.ErrOtherAmountColumn) {
-		options.SkipsOtherAmounts = true
-		if file, err := ReadFile(path, options); err == nil {
+	if errors.Is(refusal, ErrNoTotal) {
+		file, err := readFile(path, options)
+		if err == nil {
 			file.Refusal, file.IsResumable = refusal, true
 			return file, nil
 		}
 	}
 	options.SkipsDisplayChecks = true
-	file, err := ReadFile(path, options)
+	file, err := readFile(path, options)
 	if err != nil {
 		return nil, refusal
 	}
@@ -36,7 +36,7 @@ func ReadRefusedFile(path string, options FileOptions, refusal error) (*File, er
 
 func (j *Journal) hasStarted() bool { return j.commitment != nil || j.hasSentRows() }
 
-// acceptResumableFile removes the Refusal of a file whose batch has started, and so has chosen the amount column.
+// acceptResumableFile removes the Refusal of a file whose batch has started, and so has fixed its rows.
 func (j *Journal) acceptResumableFile() {
 	if j.File.IsResumable && j.hasStarted() {
 		j.File.Refusal = nil

@@ -111,7 +111,7 @@ func (w testWorkbook) writeFile(t testing.TB) string {
 // requireReading requires that the workbook has the rows expected, or if that starts with "error: ", the rest as its error.
 func (w testWorkbook) requireReading(t *testing.T, options payout.FileOptions, expected string) *payout.File {
 	t.Helper()
-	file, err := payout.ReadFile(w.writeFile(t), options)
+	file, err := readWithOwnTotal(w.writeFile(t), options)
 	if expectedError, isError := strings.CutPrefix(expected, "error: "); isError {
 		require.ErrorContains(t, err, expectedError, "%+v", w)
 		return nil
@@ -139,9 +139,6 @@ func TestWorkbookAmountIsTheDisplayedNumber(t *testing.T) {
 		{minorUnits, "1250", "#,##0", "1250"},
 		{yen, "1250", "#,##0.00", "1250"},
 		{yen, "1250.5", "[$¥-411]#,##0", "1251"},
-		{minorUnits, "1250", "#,##0.00", "error: for major units pass --decimals"},
-		{minorUnits, "1250.4", "0", "error: for major units pass --decimals"},
-		{minorUnits, "1250", "0 €", "error: pass --decimals 2"},
 		{minorUnits, "1234567890123456", "0", "error: more than the 15 digits"},
 		{majorUnits, "1250.4", "#,##0", "error: the cell's value is 1250.4, but it displays 1250"},
 		{majorUnits, "33.333333333333336", "General", "error: has more than 2 decimals"},
@@ -170,8 +167,10 @@ func TestWorkbookTextAmountFollowsDecimalSeparator(t *testing.T) {
 	options := noCurrency
 	options.Decimals = 3
 	workbook := testWorkbook{sheets: []string{formatTable(formatRow("@", "1.234"), formatRow("@", "<c><v>1.234</v></c>"))}}
-	workbook.requireReading(t, options, `error: line 2: invalid amount "1.234": ambiguous`)
+	workbook.requireReading(t, withTotal(options, 2468), "1234; 1234")
+	workbook.requireReading(t, withTotal(options, 1235234), "1234000; 1234")
 	options.DecimalSeparator = ","
+	workbook.requireReading(t, withTotal(options, 2468), "error: no column adds up")
 	workbook.requireReading(t, options, "1234000; 1234")
 }
 
@@ -183,6 +182,8 @@ func TestWorkbookReferenceIsTheDisplayedText(t *testing.T) {
 		{formatTextCell("1234567890123456", 0), "", "1 1234567890123456"},
 		{formatTextCell("7", 1), `"INV-"@`, "1 INV-7"},
 		{formatTextCell("a_x005F_x0041_", 0), "", "1 a_x0041_"},
+		{formatTextCell("a_xD83D__xDE00__x0041_", 0), "", "1 a😀A"},
+		{formatTextCell("a_xD83D_b", 0), "", "error: cell C2 has an invalid character"},
 		{`<c t="s"><v>0</v></c>`, "", "1 May rent"},
 		{`<c t="b"><v>1</v></c>`, "", "1 TRUE"},
 		{`<c t="str"><f>""</f><v></v></c>`, "", "1"},
@@ -219,7 +220,6 @@ func TestWorkbookLayoutIsReadAsDisplayed(t *testing.T) {
 		{formatTable(first, formatRow("Approved", "5")) + mergeCells("A3:C4"), "1 a"},
 		{formatTable(first, second, formatRow("Total", "<c><f>SUM(B2:B3)</f><v/></c>")), "1 a; 2 b"},
 		{formatSheet(formatRow("Recipient", "Amount", "Due"), formatRow("@", "1", `<c s="1"><v>46538</v></c>`)), "1"},
-		{hideColumn(2) + twoAmounts, `error: column B ("Amount") is hidden; unhide it, or pass the heading or the letter`},
 		{`<cols><col min="1" max="1" width="0"/></cols>` + table, "error: as --recipient-column"},
 		{hideColumn(3) + table, "error: as --reference-column"},
 		{formatTable(first, setRowAttribute(second, `hidden="1"`)), "error: line 3: the row is hidden"},
@@ -229,16 +229,16 @@ func TestWorkbookLayoutIsReadAsDisplayed(t *testing.T) {
 		{table + mergeCells("B2:B3"), "error: cell B3: it is merged"},
 		{table + mergeCells("C2:C3"), "error: cell C3: it is merged"},
 		{table + mergeCells("A3:B3"), "error: cell B3: it is merged"},
-		{twoAmounts + mergeCells("B1:C1"), `error: B ("Amount") and C ("Amount")`},
 		{table + addRule("0"), "error: a conditional format can change"},
 		{formatTable(first, formatRow(formatTextCell("@", 2), "2")), "error: cell A3: it is struck through"},
 		{formatTable(first, formatRow("<c><f>A2</f><v/></c>", "<c><f>B2</f></c>")), "error: cell A3: its formula has no current result"},
 		{formatTable(first, formatRow("@", `<c t="str"><f>B2</f></c>`)), "error: cell B3: its formula has no current result"},
 		{formatTable(first, formatRow("@", `<c t="e"><v>#DIV/0!</v></c>`)), "error: the spreadsheet's error #DIV/0!"},
-		{strings.Replace(twoAmounts, "<v>22</v>", "<f>B2-8</f>", 1), "error: two amount columns"},
 	} {
 		testWorkbook{sheets: []string{test.sheet}, numberFormat: "yyyy-mm-dd"}.requireReading(t, minorUnits, test.expected)
 	}
+	testWorkbook{sheets: []string{hideColumn(2) + twoAmounts}}.requireReading(t, withTotal(minorUnits, 30), "error: no column adds up")
+	testWorkbook{sheets: []string{hideColumn(2) + twoAmounts}}.requireReading(t, withTotal(minorUnits, 22), "22")
 	options := minorUnits
 	options.AmountColumn = "B"
 	testWorkbook{sheets: []string{hideColumn(2) + twoAmounts}}.requireReading(t, options, "30")
@@ -313,7 +313,7 @@ func TestReadFileReadsWorkbooksOfOtherPrograms(t *testing.T) {
 		"openpyxl-formulas": uncalculated, "xlsxwriter-formulas": uncalculated, "xlsxwriter-wrong-results": uncalculated,
 	} {
 		t.Run(name, func(t *testing.T) {
-			file, err := payout.ReadFile("testdata/workbooks/"+name+".xlsx", majorUnits)
+			file, err := readWithOwnTotal("testdata/workbooks/"+name+".xlsx", majorUnits)
 			if expectedError, isError := strings.CutPrefix(expected, "error: "); isError {
 				require.ErrorContains(t, err, expectedError)
 				return
@@ -328,7 +328,7 @@ func TestReadFileReadsWorkbooksOfOtherPrograms(t *testing.T) {
 
 // payroll.xlsx is a workbook that LibreOffice saved, with a title, formulas, number formats and a total.
 func TestReadFileReadsWorkbook(t *testing.T) {
-	file, err := payout.ReadFile("testdata/payroll.xlsx", majorUnits)
+	file, err := readWithOwnTotal("testdata/payroll.xlsx", majorUnits)
 	require.NoError(t, err)
 	require.Equal(t, "245050 Gehalt März; 30 00042; 123400 2027-05-31", formatRows(t, file))
 	require.Equal(t, []int{7}, file.TotalLines)
@@ -336,7 +336,7 @@ func TestReadFileReadsWorkbook(t *testing.T) {
 
 func TestDamagedWorkbookIsNeverMisread(t *testing.T) {
 	const path = "testdata/payroll.xlsx"
-	original, err := payout.ReadFile(path, majorUnits)
+	original, err := readWithOwnTotal(path, majorUnits)
 	require.NoError(t, err)
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -345,7 +345,7 @@ func TestDamagedWorkbookIsNeverMisread(t *testing.T) {
 		damaged := slices.Clone(data)
 		damaged[offset] ^= 1 << (offset % 8)
 		require.NoError(t, os.WriteFile(damagedPath, damaged, 0o600))
-		if file, err := payout.ReadFile(damagedPath, majorUnits); err == nil {
+		if file, err := payout.ReadFile(damagedPath, withTotal(majorUnits, original.Total)); err == nil {
 			require.Equal(t, original.Rows, file.Rows, "offset %d", offset)
 		}
 	}
@@ -359,7 +359,7 @@ func FuzzReadWorkbook(f *testing.F) {
 		workbook := testWorkbook{
 			sheets: []string{formatTable(formatRow("@", "1"), rows)}, numberFormat: numberFormat, settings: `<calcPr fullCalcOnLoad="1"/>`,
 		}
-		if file, err := payout.ReadFile(workbook.writeFile(t), majorUnits); err == nil {
+		if file, err := readWithOwnTotal(workbook.writeFile(t), majorUnits); err == nil {
 			require.Equal(t, payout.Row{Line: 2, Payment: payout.Payment{Recipient: recipient, Amount: 100}}, file.Rows[0])
 		}
 	})
@@ -369,7 +369,7 @@ func BenchmarkReadWorkbook(b *testing.B) {
 	row := formatRow("@", `<c s="1"><v>2450.5</v></c>`, "invoice 1001", "Anna")
 	path := testWorkbook{sheets: []string{formatTable(strings.Repeat(row, payout.MaxRows))}, numberFormat: "#,##0.00"}.writeFile(b)
 	for b.Loop() {
-		_, err := payout.ReadFile(path, majorUnits)
+		_, err := payout.ReadFile(path, withTotal(minorUnits, 245050*payout.MaxRows))
 		require.NoError(b, err)
 	}
 }

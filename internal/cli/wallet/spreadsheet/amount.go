@@ -14,6 +14,7 @@ import (
 var (
 	errAmbiguousNumber = errors.New("ambiguous, because the separator can mark thousands or decimals; pass --decimal-separator")
 	errNotNumber       = errors.New("expected a number such as 1250, 1,250.50 or 1.250,50")
+	errMinorUnits      = errors.New("the amounts are read as whole minor units")
 	errOutOfRange      = fmt.Errorf("expected 1 to %d minor units", uint64(protocol.MaxAmount))
 
 	negativePattern = regexp.MustCompile(`^[-−(]\D{0,4}\d|\d-$`)
@@ -31,6 +32,14 @@ type AmountFormat struct {
 	DecimalSeparator string
 
 	hasNoMinorUnit bool // The currency has 0 decimals, so 12.00 can only be 12.
+	// ambiguousSeparator is the decimal separator of the amounts whose value depends on it, if a control total has confirmed it.
+	ambiguousSeparator string
+}
+
+// WithCurrency returns f for a network with currency, which is zero if it has none.
+func (f AmountFormat) WithCurrency(currency protocol.Currency) AmountFormat {
+	f.hasNoMinorUnit = currency.Code != "" && currency.Decimals == 0
+	return f
 }
 
 func (f AmountFormat) isMajorUnit() bool { return f.Decimals > 0 || f.hasNoMinorUnit }
@@ -78,7 +87,7 @@ func (f AmountFormat) parseNumber(text string) (uint64, error) {
 		return 0, f.explainInvalidNumber(text, err)
 	}
 	if !f.isMajorUnit() && fraction != "" {
-		return 0, errors.New("amounts are whole minor units; for major units pass --decimals")
+		return 0, fmt.Errorf("it has decimals, but %w", errMinorUnits)
 	}
 	fraction = strings.TrimRight(fraction, "0")
 	if len(fraction) > f.Decimals {
@@ -135,7 +144,10 @@ func (f AmountFormat) splitNumber(text string) (whole, fraction string, err erro
 			continue
 		}
 		if whole != "" && fraction != match[2] {
-			return "", "", errAmbiguousNumber
+			if f.ambiguousSeparator == "" {
+				return "", "", errAmbiguousNumber
+			}
+			return AmountFormat{DecimalSeparator: f.ambiguousSeparator}.splitNumber(text)
 		}
 		whole, fraction = keepDigits(match[1]), match[2]
 	}

@@ -29,11 +29,6 @@ var (
 	ErrCalculationTimeout = fmt.Errorf("calculating the workbook takes more than %s, so %w", calculationTimeout, ErrUncalculated)
 
 	volatilePattern = regexp.MustCompile(`\b(TODAY|NOW|RAND|RANDARRAY|RANDBETWEEN)\(`)
-	sumPattern      = regexp.MustCompile(`\b(SUM|SUMIFS?|SUBTOTAL|AGGREGATE)\(`)
-	// cellPattern matches a reference to a cell. The submatches are the character before it and the letters of its column.
-	cellPattern = regexp.MustCompile(`(^|[^\w$])\$?([A-Z]{1,3})\$?\d+`)
-	// rangePattern matches a range on the formula's own sheet. The submatches are the letters of its columns.
-	rangePattern = regexp.MustCompile(`[(,] *\$?([A-Z]{1,3})\$?\d*:\$?([A-Z]{1,3})\$?\d* *[,)]`)
 )
 
 // calculationElement is the XML of a workbook's calculation settings.
@@ -75,45 +70,10 @@ func (w *workbook) hasPendingSheet(sheets []*sheet) (isPending bool) {
 	return isPending
 }
 
-// sumsColumn reports whether formula adds up cells of the column at index.
-func sumsColumn(formula string, index int) bool {
-	if !strings.Contains(formula, ":") || !sumPattern.MatchString(formula) {
-		return false
-	}
-	letters := formatColumnName(index)
-	return slices.ContainsFunc(rangePattern.FindAllStringSubmatch(formula, -1), func(match []string) bool {
-		return match[1] == letters && match[2] == letters
-	})
-}
-
-// mayBeTotal reports whether formula sums a table's column, or combines cells of the column at index.
-func mayBeTotal(formula string, index int) bool {
-	letters, cellCount := formatColumnName(index), 0
-	for _, match := range cellPattern.FindAllStringSubmatch(formula, -1) {
-		if match[1] != "!" && match[1] != ":" && match[2] == letters {
-			cellCount++
-		}
-	}
-	hasTableColumn := strings.Contains(formula, "[") && !strings.Contains(formula, "#This Row")
-	return cellCount > 1 ||
-		((cellCount == 1 || hasTableColumn) && (sumPattern.MatchString(formula) || strings.Contains(formula, "SUMPRODUCT(")))
-}
-
 // recordFormula marks cell, which is in the last line and has element with text.
 func (s *sheet) recordFormula(cell *sheetCell, element xml.StartElement, text string) {
 	s.hasFormulas, cell.isFormula = true, true
-	sharedID := getAttribute(element, "si")
-	if first, isShared := s.sharedFormulas[sharedID]; isShared && text == "" {
-		cell.isColumnSum, cell.mayBeTotal = first.isColumnSum, first.mayBeTotal
-		return
-	}
-	localText := strings.ReplaceAll(text, "'"+strings.ReplaceAll(s.name, "'", "''")+"'!", "")
-	localText = strings.ReplaceAll(localText, "("+s.name+"!", "(")
-	cell.isColumnSum, cell.mayBeTotal = sumsColumn(localText, cell.index), mayBeTotal(localText, cell.index)
-	if sharedID != "" {
-		s.sharedFormulas[sharedID] = *cell
-	}
-	if s.book.checksDisplay {
+	if isSharedCopy := text == "" && getAttribute(element, "si") != ""; s.book.checksDisplay && !isSharedCopy {
 		s.formulas = append(s.formulas, newCellFormula(strings.ToLower(s.name), element, text, cell.index, s.lastLine))
 	}
 }

@@ -76,9 +76,6 @@ func readTextRecords(data []byte, delimiter rune, skippedLineCount int) iter.Seq
 				next.line, _ = reader.FieldPos(0)
 			}
 			next.line += skippedLineCount
-			if delimiter == ',' {
-				next.text = data[start:reader.InputOffset()]
-			}
 			if (start > 0 || err != nil) && !yield(next) {
 				return
 			}

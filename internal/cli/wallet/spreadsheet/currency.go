@@ -2,9 +2,9 @@ package spreadsheet
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 
 	"golang.org/x/text/currency"
@@ -12,94 +12,118 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// minorUnit is the unit of a heading such as "Amount (cents)".
-const minorUnit = "minor"
+// tokenCodes are currencies outside ISO 4217.
+var tokenCodes = strings.Fields("USDC USDT EURC BTC XBT ETH XRP RMB")
 
-var (
-	headingWordPattern = regexp.MustCompile(`[A-Z]*\p{Sc}|[\pL\d%]+`)
-	amountWords        = []string{"amount", "amt", "betrag", "montant", "importe", "importo", "bedrag", "valor", "kwota"}
-	// qualifierWords leave the meaning of an amount's heading unchanged, as "gross" or "tax" would not.
-	qualifierWords = []string{"payment", "payout", "transfer", "net", "total", "to", "pay", "payable", "due", "in", "unit", "units"}
-	minorUnitWords = strings.Fields(minorUnit + " cent cents pence eurocent eurocents centime centimes centen centavos céntimos centimos " +
-		"centesimi grosze groszy groszach rappen")
-)
-
-// IsAmountHeading reports whether heading names the amount of a payment, as "Amount (EUR)" does. currencyCode is the network's.
-func IsAmountHeading(heading, currencyCode string) bool {
-	_, isAmount := parseAmountHeading(heading, currencyCode)
-	return isAmount
+// currencyWords maps the names of currencies, in lower case and without a plural s, to the codes or the symbol that they stand for.
+var currencyWords = map[string]string{
+	"euro евро": "EUR", "dollar dólar dólare dollari доллар": "$", "pound sterling pfund": "£", "yen 円": "JPY",
+	"franc franken franchi fr sfr": "CHF XAF XOF XPF", "rupee": "INR PKR LKR NPR", "yuan renminbi 元": "CNY",
+	"zloty złoty złotych zl": "PLN", "forint": "HUF", "ruble rouble rubel руб рублей рублях": "RUB BYN", "hryvnia грн": "UAH",
+	"peso": "MXN ARS CLP COP UYU DOP PHP", "krona kronor krone kroner kronen koruna korun": "SEK NOK DKK ISK CZK",
+	"lev leva лв": "BGN", "lira tl": "TRY", "real reai": "BRL", "rand": "ZAR", "won": "KRW", "baht": "THB", "shekel": "ILS",
+	"dirham": "AED MAD", "dinar": "KWD BHD JOD TND RSD", "riyal": "SAR QAR", "naira": "NGN", "shilling": "KES TZS UGX",
+	"ringgit": "MYR", "rupiah": "IDR", "bitcoin": "BTC",
 }
 
-// parseAmountHeading returns the currency that heading names, or minorUnit, or "". It also finds the unit of a heading that
-// only a flag selects, such as "Salary (USD)".
-func parseAmountHeading(heading, currencyCode string) (unit string, isAmount bool) {
-	hasOtherWord := false
-	for _, word := range headingWordPattern.FindAllString(heading, -1) {
-		switch lower := strings.ToLower(word); {
-		case slices.Contains(amountWords, lower):
-			isAmount = true
-		case slices.Contains(qualifierWords, lower):
-		case unit == "" && slices.Contains(minorUnitWords, lower):
-			unit = minorUnit
-		case unit == "" && isCurrencyName(word, currencyCode):
-			unit = word
-		default:
-			hasOtherWord = true
+// getCurrencyCodes maps each current code and symbol, and each of currencyWords, to the codes that it can stand for.
+var getCurrencyCodes = sync.OnceValue(func() map[string][]string {
+	codes := map[string][]string{}
+	for _, code := range tokenCodes {
+		codes[code] = []string{code}
+	}
+	for query := currency.Query(); query.Next(); {
+		unit := query.Unit()
+		for _, name := range []string{unit.String(), fmt.Sprint(currency.Symbol(unit)), fmt.Sprint(currency.NarrowSymbol(unit))} {
+			if !slices.Contains(codes[name], unit.String()) {
+				codes[name] = append(codes[name], unit.String())
+			}
 		}
 	}
-	return unit, isAmount && !hasOtherWord
-}
+	codes["RMB"] = codes["CNY"]
+	for words, names := range currencyWords {
+		for word := range strings.FieldsSeq(words) {
+			for name := range strings.FieldsSeq(names) {
+				if codes[word] = append(codes[word], codes[name]...); codes[name] == nil {
+					codes[word] = append(codes[word], name)
+				}
+			}
+		}
+	}
+	return codes
+})
 
 // isCurrencyName accepts codes, signs such as €, and the symbol of networkCode. Other symbols are not accepted, because
 // some are letters that also scale a number, such as K.
 func isCurrencyName(name, networkCode string) bool {
-	letters := strings.TrimRightFunc(name, func(character rune) bool { return unicode.Is(unicode.Sc, character) })
+	letters := strings.TrimRightFunc(name, isCurrencySign)
 	if len(letters) < len(name) && len(letters) <= 2 && letters == strings.ToUpper(NormalizeName(letters)) {
 		return true
 	}
 	_, err := currency.ParseISO(name)
-	return err == nil || namesCurrency(name, networkCode)
+	return err == nil || (networkCode != "" && slices.Contains(resolveCurrency(name, networkCode), networkCode))
 }
 
-// namesCurrency reports whether name is code, or a symbol of that currency.
-func namesCurrency(name, code string) bool {
-	if strings.EqualFold(name, code) {
-		return true
-	}
-	unit, err := currency.ParseISO(code)
-	return err == nil && (name == fmt.Sprint(currency.Symbol(unit)) || name == fmt.Sprint(currency.NarrowSymbol(unit)))
-}
+func isCurrencySign(character rune) bool { return unicode.Is(unicode.Sc, character) }
 
-// currencyChecker requires that all the currencies that a file names are the same, and the network's if it has one.
-type currencyChecker struct {
-	network       protocol.Currency
-	acceptedNames []string
-}
-
-func (c *currencyChecker) checkName(name string) error {
-	if name == "" || slices.Contains(c.acceptedNames, name) {
+// resolveCurrency returns the codes that name can stand for, or nil if it names no known currency.
+func resolveCurrency(name, networkCode string) []string {
+	codes, lower := getCurrencyCodes(), strings.ToLower(name)
+	switch {
+	case name == "":
 		return nil
+	case strings.EqualFold(name, networkCode):
+		return []string{networkCode}
+	case codes[name] != nil:
+		return codes[name]
+	case codes[lower] != nil:
+		return codes[lower]
+	case len(name) > 3 && codes[strings.TrimSuffix(lower, "s")] != nil:
+		return codes[strings.TrimSuffix(lower, "s")]
+	case len(name) >= 3 && codes[strings.ToUpper(name)] != nil:
+		return codes[strings.ToUpper(name)]
+	case strings.ContainsFunc(name, isCurrencySign):
+		return []string{name}
 	}
-	if c.network.Code != "" && !namesCurrency(name, c.network.Code) {
-		return fmt.Errorf("the currency is %.20q, but the network's is %s", name, c.network.Code)
-	}
-	for _, accepted := range c.acceptedNames {
-		if c.network.Code == "" && !namesCurrency(name, accepted) && !namesCurrency(accepted, name) {
-			return fmt.Errorf("the currency is %.20q, but earlier in the file it is %.20q, and a network has only one", name, accepted)
-		}
-	}
-	c.acceptedNames = append(c.acceptedNames, strings.Clone(name))
 	return nil
 }
 
-// isUnit reports whether name is a currency, which need not be the network's.
-func (c *currencyChecker) isUnit(name string) bool {
-	return slices.Contains(c.acceptedNames, name) || isCurrencyName(name, c.network.Code)
+// CurrencyChecker requires that all the currencies that a file names are the same, and the network's if it has one.
+type CurrencyChecker struct {
+	Network       protocol.Currency
+	possibleCodes []string // Those that every name so far can stand for.
+	lastName      string
 }
 
-// cutUnit separates text into a number and the currency before or after it, if there is one.
-func (c *currencyChecker) cutUnit(text string) (number, unit string) {
-	isUnitCharacter := func(character rune) bool { return unicode.IsLetter(character) || unicode.Is(unicode.Sc, character) }
+// CheckName fails unless name, a code, a symbol or a word, is empty or names that currency.
+func (c *CurrencyChecker) CheckName(name string) error {
+	if name == "" || name == c.lastName {
+		return nil
+	}
+	codes := slices.Clone(resolveCurrency(name, c.Network.Code))
+	if codes == nil {
+		codes = []string{strings.ToUpper(name)}
+	}
+	if c.Network.Code != "" && !slices.Contains(codes, c.Network.Code) {
+		return fmt.Errorf("the currency is %.20q, but the network's is %s", name, c.Network.Code)
+	}
+	if c.Network.Code == "" && c.lastName != "" {
+		if codes = slices.DeleteFunc(codes, func(code string) bool { return !slices.Contains(c.possibleCodes, code) }); len(codes) == 0 {
+			return fmt.Errorf("the currency is %.20q, but earlier in the file it is %.20q, and a network has only one", name, c.lastName)
+		}
+	}
+	c.possibleCodes, c.lastName = codes, strings.Clone(name)
+	return nil
+}
+
+// isUnit reports whether name, which stands beside a number, is a currency. It need not be the network's.
+func (c *CurrencyChecker) isUnit(name string) bool {
+	return c.isKnownName(name) || isCurrencyName(name, c.Network.Code)
+}
+
+// CutUnit separates text into a number and the currency before or after it, if there is one.
+func (c *CurrencyChecker) CutUnit(text string) (number, unit string) {
+	isUnitCharacter := func(character rune) bool { return unicode.IsLetter(character) || isCurrencySign(character) }
 	number = strings.TrimLeftFunc(text, isUnitCharacter)
 	if unit = text[:len(text)-len(number)]; unit == "" {
 		number = strings.TrimRightFunc(text, isUnitCharacter)

@@ -22,6 +22,8 @@ type Column struct {
 	IsRequired bool
 	// IsAmount states that an AmountColumn reads the column. In a workbook, Row.Cells then has the cell's unchecked value.
 	IsAmount bool
+	// IsChosenByTotal states that Table.FindTotalReadings selects the field of the amounts. The heading only helps to find the header.
+	IsChosenByTotal bool
 	// CanBeHidden states that the column is only checked, so that it need not be displayed.
 	CanBeHidden bool
 	// IsSynonym, if not nil, accepts other headings.
@@ -64,6 +66,8 @@ func (c Column) hasValue(row record, fieldIndex int) bool {
 	return getCell(row.cells, fieldIndex) != ""
 }
 
+func (c Column) isOmitted() bool { return c.Selection == NoColumn && !c.IsRequired && !c.IsAmount }
+
 func (c Column) getAdvice() string {
 	if c.FlagName == "" {
 		return "rename the columns, and delete those that are not needed"
@@ -74,7 +78,7 @@ func (c Column) getAdvice() string {
 // findSelectedFields returns the indexes of the headings that equal c.Selection, or else of the column with those letters,
 // unless its cell is empty or a number.
 func (c Column) findSelectedFields(header record) (indexes []int) {
-	if c.Selection == NoColumn && !c.IsRequired {
+	if c.isOmitted() {
 		return nil
 	}
 	for index, heading := range header.cells {
@@ -114,7 +118,28 @@ func (c Column) findFields(from source, lineIndex int) (indexes []int) {
 			ranks[index] += rankHasValues
 		}
 	}
+	if len(indexes) == 0 && c.IsValue != nil && c.IsRival != nil {
+		return c.findFieldsByValue(from, lineIndex)
+	}
 	slices.SortStableFunc(indexes, func(a, b int) int { return ranks[b] - ranks[a] })
+	return indexes
+}
+
+// findFieldsByValue returns the fields with an unknown heading above a value of c, if the line lineIndex has only text.
+func (c Column) findFieldsByValue(from source, lineIndex int) (indexes []int) {
+	header, laterLines := from.sample[lineIndex], from.sample[lineIndex+1:]
+	rowIndex := slices.IndexFunc(laterLines, func(line record) bool { return slices.ContainsFunc(line.cells, isFilled) })
+	if rowIndex < 0 || !laterLines[rowIndex].resemblesRow(c.IsValue) {
+		return nil
+	}
+	for index, heading := range header.cells {
+		if header.hasNumber(index) || c.IsValue(heading) {
+			return nil
+		}
+		if isFilled(heading) && c.IsRival(heading) && c.hasValue(laterLines[rowIndex], index) {
+			indexes = append(indexes, index)
+		}
+	}
 	return indexes
 }
 
@@ -124,6 +149,19 @@ type headerCandidate struct {
 	lineIndex      int      // In the source's sample.
 	matches        [][]int  // By Column: the result of findFields.
 	missingColumns []Column // Those that are required or selected, and that the line does not name.
+	lacksAmount    bool     // It has no known heading for the column with IsChosenByTotal.
+}
+
+// computeRank is 0 for a line that names all columns, and higher for a worse one.
+func (c *headerCandidate) computeRank() int {
+	rank := 4 * len(c.missingColumns)
+	if c.lacksAmount {
+		rank++
+		if !slices.ContainsFunc(c.source.sample, func(line record) bool { return line.resemblesRow(c.isValue) }) {
+			rank++
+		}
+	}
+	return rank
 }
 
 func matchHeader(from source, lineIndex int, columns []Column) *headerCandidate {
@@ -137,8 +175,8 @@ func matchHeader(from source, lineIndex int, columns []Column) *headerCandidate 
 		}
 		candidate.matches = append(candidate.matches, indexes)
 		if len(indexes) == 0 {
-			indexes = []int{-1}
-			if column.IsRequired || (column.Selection != "" && column.Selection != NoColumn) {
+			indexes, candidate.lacksAmount = []int{-1}, candidate.lacksAmount || column.IsChosenByTotal
+			if column.IsRequired || (column.Selection != "" && !column.isOmitted()) {
 				candidate.missingColumns = append(candidate.missingColumns, column)
 			}
 		}
@@ -152,10 +190,15 @@ func matchHeader(from source, lineIndex int, columns []Column) *headerCandidate 
 	return candidate
 }
 
-// findHeader returns the first line of from that names the most required columns, or nil if from is empty.
+// findHeader returns the first line of from with the best rank, or nil if from is empty. A title such as "To: Accounts" can have
+// the rank of a header without a known heading for the amounts, so among such lines the last above the rows wins.
 func findHeader(from source, columns []Column) (best *headerCandidate) {
+	isAboveRows := true
 	for lineIndex := range min(len(from.sample), maxTitleLines+1) {
-		if candidate := matchHeader(from, lineIndex, columns); best == nil || len(candidate.missingColumns) < len(best.missingColumns) {
+		candidate := matchHeader(from, lineIndex, columns)
+		isAboveRows = isAboveRows && !candidate.header.resemblesRow(candidate.isValue)
+		rank := candidate.computeRank()
+		if best == nil || rank < best.computeRank() || (rank == 1 && best.computeRank() == 1 && isAboveRows) {
 			best = candidate
 		}
 	}
@@ -173,7 +216,7 @@ func findTable(sources []source, columns []Column) (*Table, error) {
 		return nil, errors.New("no header: the file is empty")
 	}
 	slices.SortStableFunc(candidates, func(a, b *headerCandidate) int {
-		return cmp.Or(len(a.missingColumns)-len(b.missingColumns), b.fieldCount-a.fieldCount)
+		return cmp.Or(a.computeRank()-b.computeRank(), b.fieldCount-a.fieldCount)
 	})
 	best := candidates[0]
 	if len(best.missingColumns) > 0 {
@@ -185,14 +228,18 @@ func findTable(sources []source, columns []Column) (*Table, error) {
 	}
 	if sheet := best.source.sheet; sheet != nil {
 		for _, other := range candidates[1:] {
-			if len(other.missingColumns) == 0 || other.hasRows() {
+			if other.computeRank() == 0 || other.hasRows() {
 				return nil, fmt.Errorf("the sheets %.40q and %.40q both look like the table to read; select one with --sheet",
 					sheet.name, other.source.sheet.name)
 			}
 		}
 		sheet.spreadHeadings(best.header)
 	}
-	best.rivals = best.listRivals()
+	best.rivals, best.amountFields = best.listRivals(), best.listUnreadFields()
+	isSelectedAmount := func(column Column) bool { return column.IsChosenByTotal && column.Selection != "" }
+	if index := slices.IndexFunc(columns, isSelectedAmount); index >= 0 {
+		best.amountFields = best.matches[index]
+	}
 	return &best.Table, cmp.Or(best.checkFields(), best.checkTitles())
 }
 
@@ -248,23 +295,23 @@ func (c *headerCandidate) checkFields() error {
 	}
 	for index, column := range c.columns {
 		fieldIndex := c.fieldIndexes[index]
-		if fieldIndex < 0 {
+		if fieldIndex < 0 || (column.IsChosenByTotal && column.Selection == "") {
 			continue
 		}
 		if firstIndex := slices.Index(c.fieldIndexes, fieldIndex); firstIndex < index {
 			return fmt.Errorf("%s is both the %s and the %s column; %s",
-				c.describeField(fieldIndex), c.columns[firstIndex].Names[0], column.Names[0], column.getAdvice())
+				c.DescribeField(fieldIndex), c.columns[firstIndex].Names[0], column.Names[0], column.getAdvice())
 		}
 		// Letters that were meant for another layout can select a column of references, which are often numbers.
 		heading := getCell(c.header.cells, fieldIndex)
 		if column.IsAmount && column.Selection == formatColumnName(fieldIndex) &&
 			slices.ContainsFunc(c.columns, func(other Column) bool { return !other.IsAmount && other.isName(heading) }) {
 			return fmt.Errorf("%s selects %s, whose heading names another column; omit the flag, or pass a heading instead of the letter",
-				column.FlagName, c.describeField(fieldIndex))
+				column.FlagName, c.DescribeField(fieldIndex))
 		}
 		if column.Selection == "" && !column.CanBeHidden && c.source.sheet.isColumnHidden(fieldIndex) {
 			return fmt.Errorf("the %s column %s is hidden; unhide it, or %s",
-				column.Names[0], c.describeField(fieldIndex), column.getAdvice())
+				column.Names[0], c.DescribeField(fieldIndex), column.getAdvice())
 		}
 	}
 	return nil
@@ -275,7 +322,7 @@ func (c *headerCandidate) checkTitles() error {
 	for _, title := range c.source.sample[:c.lineIndex] {
 		var cells []string
 		for index, column := range c.columns {
-			if column.IsRequired {
+			if column.IsRequired || column.IsChosenByTotal {
 				cells = append(cells, getCell(title.cells, c.fieldIndexes[index]))
 			}
 		}

@@ -5,7 +5,6 @@ package spreadsheet
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -35,8 +34,6 @@ type Options struct {
 	// SkipsDisplayChecks accepts rows that may differ from what a spreadsheet displays, as format version 3 did. Such rows serve to
 	// identify a batch that has already started, and must not be paid.
 	SkipsDisplayChecks bool
-	// SkipsOtherAmounts turns ErrOtherAmountColumn off, for a caller that confirms the amounts otherwise. SkipsDisplayChecks implies it.
-	SkipsOtherAmounts bool
 }
 
 // record is one CSV record, or one row of a sheet.
@@ -44,7 +41,6 @@ type record struct {
 	line   int         // From 1.
 	cells  []string    // In a workbook: without their number formats.
 	stored []sheetCell // In a workbook: one for each of cells.
-	text   []byte      // In comma-separated text: the record as it is written.
 	err    error
 }
 
@@ -107,11 +103,10 @@ func Open(input io.Reader, columns []Column, options Options) (*Table, error) {
 		return nil, err
 	}
 	if table.checksDisplay = !options.SkipsDisplayChecks; table.checksDisplay && table.source.sheet != nil {
-		if err := table.source.sheet.checkSheet(table.fieldIndexes); err != nil {
+		if err := table.source.sheet.checkSheet(table.listReadFields()); err != nil {
 			return nil, err
 		}
 	}
-	table.checksOtherAmounts = table.checksDisplay && !options.SkipsOtherAmounts
 	table.IgnoredSheetNames = slices.DeleteFunc(sheetNames, func(name string) bool { return name == table.source.sheet.name })
 	return table, nil
 }
@@ -172,5 +167,5 @@ func (t *Table) VisitRows(visitRow func(Row) error) error {
 	if row.Line == 0 {
 		return errors.New("no rows follow the header")
 	}
-	return errors.Join(append(failures, cmp.Or(t.checkRowLengths(), t.checkShifts()))...)
+	return errors.Join(append(failures, t.checkRowLengths())...)
 }

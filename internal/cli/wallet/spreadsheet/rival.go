@@ -15,6 +15,9 @@ type rival struct {
 
 func (c *headerCandidate) listRivals() (rivals []rival) {
 	for columnIndex, column := range c.columns {
+		if column.IsChosenByTotal {
+			continue
+		}
 		for fieldIndex := range c.fieldCount {
 			heading := getCell(c.header.cells, fieldIndex)
 			isRival := slices.Contains(c.matches[columnIndex], fieldIndex)
@@ -43,13 +46,13 @@ func (t *Table) compareRivals(row record) error {
 		}
 		if other.hasValue && other.differentLine > 0 {
 			return fmt.Errorf("the file has two %s columns, %s and %s, which differ on line %d; %s", column.Names[0],
-				t.describeField(fieldIndex), t.describeField(other.fieldIndex), other.differentLine, column.getAdvice())
+				t.DescribeField(fieldIndex), t.DescribeField(other.fieldIndex), other.differentLine, column.getAdvice())
 		}
 	}
 	return nil
 }
 
-// describeField returns the letters and the heading of a field.
-func (t *Table) describeField(fieldIndex int) string {
+// DescribeField returns the letters and the heading of a field.
+func (t *Table) DescribeField(fieldIndex int) string {
 	return fmt.Sprintf("%s (%.40q)", formatColumnName(fieldIndex), getCell(t.header.cells, fieldIndex))
 }

@@ -33,14 +33,12 @@ var cellKinds = map[string]cellKind{
 
 // sheetCell is a cell as the workbook stores it. The zero value is an empty cell.
 type sheetCell struct {
-	value       string // Without its number format. An uncalculated formula has its own text, which starts with "=".
-	style       *cellStyle
-	index       int // Of its column, from 0.
-	kind        cellKind
-	isFormula   bool
-	isColumnSum bool
-	mayBeTotal  bool
-	runFonts    *[]fontElement // Of the parts of its text that have their own font. It is a pointer, because few cells have any.
+	value     string // Without its number format. An uncalculated formula has its own text, which starts with "=".
+	style     *cellStyle
+	index     int // Of its column, from 0.
+	kind      cellKind
+	isFormula bool
+	runFonts  *[]fontElement // Of the parts of its text that have their own font. It is a pointer, because few cells have any.
 }
 
 func (c sheetCell) listRunFonts() []fontElement {
@@ -76,9 +74,9 @@ type sheet struct {
 
 	partName           string
 	formulaRanges      []formulaRange
-	formulas           []formula            // Until classifyFormulas.
-	emptyResults       []cellRange          // The formulas whose saved result is empty text. The rows omit them.
-	sharedFormulas     map[string]sheetCell // The first cell of each, by its attribute si.
+	formulas           []formula   // Until classifyFormulas.
+	emptyResults       []cellRange // The formulas whose saved result is empty text. The rows omit them.
+	pageText           string      // Its page headers and footers, with their formatting codes.
 	conditionalFormats []*conditionalFormat
 	struckRanges       []cellRange // Those that a conditional format can strike through.
 	appearances        map[*cellStyle]styleAppearance

@@ -10,7 +10,7 @@ import (
 var (
 	// inertElements are the parts of a sheet, and of its extensions, that do not change what a cell displays.
 	inertElements = strings.Fields(`sheetPr dimension sheetViews sheetFormatPr sheetProtection protectedRanges scenarios autoFilter
-		sortState dataConsolidate customSheetViews phoneticPr dataValidations hyperlinks printOptions pageMargins pageSetup headerFooter
+		sortState dataConsolidate customSheetViews phoneticPr dataValidations hyperlinks printOptions pageMargins pageSetup
 		rowBreaks colBreaks customProperties cellWatches ignoredErrors smartTags drawing legacyDrawing legacyDrawingHF drawingHF picture
 		oleObjects controls webPublishItems tableParts sparklineGroups slicerList timelineRefs webExtensions PLV`)
 	// containerElements hold further parts.
@@ -40,6 +40,12 @@ func (s *sheet) decodeFeature(decoder *xml.Decoder, element xml.StartElement) er
 		return s.decodeConditionalFormat(decoder, element)
 	case slices.Contains(containerElements, name):
 		return visitChildren(decoder, func(child xml.StartElement) error { return s.decodeFeature(decoder, child) })
+	case name == "headerFooter":
+		return visitChildren(decoder, func(xml.StartElement) error {
+			text, err := readText(decoder)
+			s.pageText += text + "\t"
+			return err
+		})
 	case name == "sheetCalcPr":
 		s.isPending = requestsCalculation(element)
 	case !slices.Contains(inertElements, name):

@@ -97,7 +97,7 @@ func TestParseAmount(t *testing.T) {
 		{comma, "1,230", 123, ""},
 		{minor, "1,234", 0, "ambiguous"},
 		{major, "1.230", 0, "ambiguous"},
-		{minor, "100.00", 0, "--decimals"},
+		{minor, "100.00", 0, "whole minor units"},
 		{major, "0.125", 0, "more than 2 decimals"},
 		{point, "12,50", 0, "expected the decimal separator"},
 		{minor, "1,234 567", 0, "expected a number"},

@@ -1,7 +1,6 @@
 package spreadsheet
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -24,17 +23,19 @@ type Table struct {
 	columns      []Column
 	rivals       []rival
 	header       record
-	fieldIndexes []int                // By Column; -1 if absent.
-	fieldCount   int                  // Up to the last named column, or in a sheet up to the last column.
-	isValue      func(string) bool    // Recognizes a cell of a row.
-	checkNote    func([]string) error // If it is not nil, it checks the cells of each row without such a cell.
+	fieldIndexes []int             // By Column; -1 if absent.
+	fieldCount   int               // Up to the last named column, or in a sheet up to the last column.
+	isValue      func(string) bool // Recognizes a cell of a row.
+	// amountFields are those that a control total can select for the column with IsChosenByTotal.
+	amountFields []int
 
-	// In comma-separated text: the first lines with more fields than the header, and with at most as many.
-	longLine, regularLine int
-	shifts                shiftDetector
-	checksDisplay         bool
-	checksOtherAmounts    bool
+	// In text: the shortest and the longest row, and the longest with a filled cell after the last field that is read.
+	shortestRow, longestRow, longestContinuedRow rowLength
+	checksDisplay                                bool
 }
+
+// rowLength is the number of cells on one line.
+type rowLength struct{ line, cellCount int }
 
 // Row is one row of a Table. It is valid only during its visit.
 type Row struct {
@@ -67,15 +68,35 @@ func getCell(cells []string, index int) string {
 	return trimCell(cells[index])
 }
 
-// GetHeading returns the text with which the header names the column at columnIndex, or "" if it is absent.
-func (t *Table) GetHeading(columnIndex int) string {
-	return getCell(t.header.cells, t.fieldIndexes[columnIndex])
+// GetFieldIndex returns the index of the field that the header names for the column at columnIndex, or -1.
+func (t *Table) GetFieldIndex(columnIndex int) int { return t.fieldIndexes[columnIndex] }
+
+// listReadFields returns the fields of the columns, except one that a control total selects.
+func (t *Table) listReadFields() (indexes []int) {
+	for index, column := range t.columns {
+		if !column.IsChosenByTotal && t.fieldIndexes[index] >= 0 {
+			indexes = append(indexes, t.fieldIndexes[index])
+		}
+	}
+	return indexes
 }
 
-// ListIgnoredHeadings describes the columns of the file that no Column matches.
-func (t *Table) ListIgnoredHeadings() (headings []string) {
+// listUnreadFields returns the visible fields that listReadFields lacks.
+func (t *Table) listUnreadFields() (indexes []int) {
+	readFields := t.listReadFields()
 	for index := range t.fieldCount {
-		if !slices.Contains(t.fieldIndexes, index) {
+		if !slices.Contains(readFields, index) && !t.source.sheet.isColumnHidden(index) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// ListIgnoredHeadings describes the columns of the file that are neither read nor amountField.
+func (t *Table) ListIgnoredHeadings(amountField int) (headings []string) {
+	readFields := append(t.listReadFields(), amountField)
+	for index := range t.fieldCount {
+		if !slices.Contains(readFields, index) {
 			headings = append(headings, cmp.Or(getCell(t.header.cells, index), fmt.Sprint("column ", index+1)))
 		}
 	}
@@ -89,11 +110,6 @@ func (t *Table) selectCells(from record, cells []string) error {
 	if len(from.cells) > t.fieldCount && slices.ContainsFunc(from.cells[t.fieldCount:], isFilled) {
 		return fmt.Errorf("the row has more cells than the header's %d; name every column, and %s", t.fieldCount, quoteAdvice)
 	}
-	if from.text != nil && len(from.cells) > len(t.header.cells) {
-		t.longLine = cmp.Or(t.longLine, from.line)
-	} else {
-		t.regularLine = cmp.Or(t.regularLine, from.line)
-	}
 	for index, fieldIndex := range t.fieldIndexes {
 		cells[index] = getCell(from.cells, fieldIndex)
 		if column := t.columns[index]; t.source.sheet != nil && !column.IsAmount {
@@ -104,7 +120,10 @@ func (t *Table) selectCells(from record, cells []string) error {
 			}
 			cells[index] = text
 		}
-		if strings.ContainsRune(cells[index], utf8.RuneError) {
+		if isInvalid := strings.ContainsRune(cells[index], utf8.RuneError); isInvalid && t.source.sheet != nil {
+			return fmt.Errorf("cell %s has an invalid character in %.80q; type its text again",
+				formatCellName(fieldIndex, from.line), cells[index])
+		} else if isInvalid {
 			return fmt.Errorf("cell %.80q is not UTF-8; save the file as CSV UTF-8, or pass its --encoding, such as windows-1252",
 				cells[index])
 		}
@@ -115,15 +134,21 @@ func (t *Table) selectCells(from record, cells []string) error {
 // checkRow makes the checks that concern all cells of a row.
 func (t *Table) checkRow(row record) error {
 	switch {
-	case !t.checksDisplay:
-	case !slices.ContainsFunc(row.cells, t.isValue):
-		if t.checkNote != nil {
-			return t.checkNote(row.cells)
-		}
+	case !t.checksDisplay || !slices.ContainsFunc(row.cells, t.isValue):
 	case t.source.sheet != nil:
 		return t.source.sheet.checkStrikethrough(row)
 	default:
-		t.recordRowLength(row)
+		length := rowLength{row.line, len(row.cells)}
+		if t.shortestRow.line == 0 || length.cellCount < t.shortestRow.cellCount {
+			t.shortestRow = length
+		}
+		if length.cellCount > t.longestRow.cellCount {
+			t.longestRow = length
+		}
+		if length.cellCount > t.longestContinuedRow.cellCount &&
+			slices.ContainsFunc(row.cells[min(slices.Max(t.listReadFields())+1, len(row.cells)):], isFilled) {
+			t.longestContinuedRow = length
+		}
 	}
 	return nil
 }
@@ -137,19 +162,27 @@ func (t *Table) containsRows(cell string) bool {
 	return slices.ContainsFunc(strings.FieldsFunc(cell, isSeparator), func(part string) bool { return t.isValue(trimCell(part)) })
 }
 
-// checkRowLengths fails if only some rows have more fields than the header: an unquoted comma has then shifted their cells.
+// checkRowLengths fails if only some rows have more fields than the header: an unquoted delimiter has then shifted their cells.
 func (t *Table) checkRowLengths() error {
-	if t.longLine == 0 || t.regularLine == 0 {
+	if t.longestRow.cellCount <= len(t.header.cells) {
 		return nil
 	}
-	return fmt.Errorf("line %d: the row has more cells than the header and line %d; %s", t.longLine, t.regularLine, quoteAdvice)
+	return compareRowLengths(t.longestRow, t.shortestRow)
 }
 
-// getUnquotedSuccessor returns the cell after the column at columnIndex, if only a bare comma separates the two.
-func (r Row) getUnquotedSuccessor(columnIndex int) string {
-	successor := getCell(r.record.cells, r.table.fieldIndexes[columnIndex]+1)
-	if successor == "" || !bytes.Contains(r.record.text, []byte(r.Cells[columnIndex]+","+successor)) {
-		return ""
+// CheckSplitText fails if an unquoted delimiter may have split the last cell that is read. Before amountField, that would have
+// changed the total. Call it after VisitRows.
+func (t *Table) CheckSplitText(amountField int) error {
+	if slices.Max(t.listReadFields()) < amountField {
+		return nil
 	}
-	return successor
+	return compareRowLengths(t.longestContinuedRow, t.shortestRow)
+}
+
+func compareRowLengths(long, short rowLength) error {
+	if long.cellCount <= short.cellCount {
+		return nil
+	}
+	return fmt.Errorf("line %d: the row has more cells than line %d (%d and %d), so they may be shifted; %s, "+
+		"and give every line the same number of cells", long.line, short.line, long.cellCount, short.cellCount, quoteAdvice)
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode/utf16"
 
 	"github.com/xuri/excelize/v2"
 	"golang.org/x/sync/errgroup"
@@ -19,8 +20,8 @@ import (
 // workbookSignature starts every .xlsx file, as it does any ZIP archive.
 const workbookSignature = "PK\x03\x04"
 
-// escapePattern matches the escape with which a workbook stores a character that XML cannot hold.
-var escapePattern = regexp.MustCompile(`_x[0-9a-fA-F]{4}_`)
+// escapePattern matches a run of the escapes with which a workbook stores UTF-16 code units, such as those that XML cannot hold.
+var escapePattern = regexp.MustCompile(`(?:_x[0-9a-fA-F]{4}_)+`)
 
 // workbookPart is the XML that lists the sheets.
 type workbookPart struct {
@@ -150,7 +151,6 @@ func (w *workbook) decodeSheets(sheetName string) (sheets []*sheet, _ error) {
 			continue
 		}
 		next := &sheet{book: w, name: entry.Name, appearances: map[*cellStyle]styleAppearance{}, unknownFeature: w.unknownFeature}
-		next.sharedFormulas = map[string]sheetCell{}
 		next.partName, sheets = w.getTarget(entry.RelationshipID), append(sheets, next)
 		if err := w.parts.decodePart(next.partName, next.decodeRoot); err != nil {
 			return nil, fmt.Errorf("sheet %.40q: %w", entry.Name, err)
@@ -219,8 +219,12 @@ func unescapeText(text string) string {
 	if !strings.Contains(text, "_x") {
 		return text
 	}
-	return escapePattern.ReplaceAllStringFunc(text, func(escape string) string {
-		codePoint, _ := strconv.ParseUint(escape[2:6], 16, 16) // The pattern admits only four hexadecimal digits.
-		return string(rune(codePoint))
+	return escapePattern.ReplaceAllStringFunc(text, func(escapes string) string {
+		var codeUnits []uint16
+		for ; escapes != ""; escapes = escapes[len("_x0000_"):] {
+			codeUnit, _ := strconv.ParseUint(escapes[2:6], 16, 16) // The pattern admits only four hexadecimal digits.
+			codeUnits = append(codeUnits, uint16(codeUnit))
+		}
+		return string(utf16.Decode(codeUnits))
 	})
 }

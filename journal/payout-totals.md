@@ -1,0 +1,28 @@
+# The control total of a payout
+
+This replaces the rules in [payout-readings.md](payout-readings.md) about rival amount columns, units and subtotals.
+
+## Problem
+
+Under default settings, fc9d777 paid a subtotal row that had a recipient (200 EUR for rows of 70 and 30), paid `1250` under the title `Amounts (€)` as 12.50 EUR, and paid files
+in `zł`, `kr`, `pesos` and `USD` beside `USDC` as euros. Each of four rounds had added word lists and patterns. The first two faults cannot be fixed that way: a subtotal can differ
+from a payment in nothing, and `1250` has no unit. The missing information has to come from outside the file.
+
+## Decisions
+
+| Question | Options | Chosen |
+| --- | --- | --- |
+| Where the information comes from | Mandatory `--amount-column` and `--decimals`: two flags that still pay a subtotal. Approval of a printed sum: people confirm without checking, and scripts cannot. | A total with its currency. It is one value, and covers the column, the unit, subtotals, split amounts and truncation. |
+| A bare number on a network with a currency | Accept it in the file's unit. Then `1250` confirms 12.50 EUR as well as 1,250.00 EUR. | Refused. `--expected-total` stays only with the currency's `--decimals`, which states the unit. |
+| Which columns are tried | Those with known headings, which was the old list again. | Every visible one, in both units, and with both decimal separators once a cell depends on that. One pass keeps a sum and a hash for each reading, and a second reads the winner with all checks. An empty cell excludes a column, since that would pay a subset. |
+| What a refusal shows | The sum or the difference, which helps to find the cause, and gets pasted into `--total`. | Only "more" or "less", and the lines that are a running sum, a repeat, or equal to the difference. These guesses decide no payment. |
+| A row with an amount and no address | Skip it, since the total is right. That accepts a total over a subset. | It must be a sum of other rows. No label is read, so the list of words for "total" is gone. |
+| A batch that an earlier release began | Demand the total. A script that is rerun after the upgrade would stop midway, and a batch begun in the wrong unit could not even be withdrawn. | Without a total, the file is read by its headings as before, and only continues a batch that has started. The commitment on the ledger is its control. |
+| Other currencies | Nothing arithmetic detects them. | One table from codes, symbols and words to sets of codes. The phrase "amounts in X" is refused unless X is the network's, which covers names that no list has. |
+| The heading against the total | Let the total win. | A refusal. It costs ten lines, and catches the sum of a column of cents typed as euros. |
+
+## What was not deleted
+
+The review of the design expected 2,500 of the reader's 4,471 lines to go. The inference of columns, units, subtotals and split amounts was about 1,000 of them.
+The rest checks what a total cannot: stale formulas (640 lines), rows that are struck through or invisible but inside the sheet's own `SUM`, the displayed text of references,
+and damaged archives. Refusing every formula of a workbook that asks for a recalculation would delete about 200 more, but would refuse each workbook of XlsxWriter with correct results.
