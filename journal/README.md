@@ -58,6 +58,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Saturation on one machine, and validators that are far behind](one-machine.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The fleet at version 4](fleet-of-version-4.md)
+- [Telling the product from the machine](benchmark-method.md)
 - [Another pass over the cost of a transfer](transfer-cost.md)
 - [Throughput of versions 1 and 2 on one machine](earlier-figures.md)
 - [What version 2 costs per transfer](version-2-cost.md)

@@ -131,7 +131,7 @@ Every transfer settled in the end, apart from those 63,401 and the run whose cou
 
 ## Method
 
-[`timeprofile`](../internal/verification/timeprofile) runs a scenario as `nalora-bench run` does, with the same checks. It needs Linux, `perf` and root privileges. `TMPDIR=/dev/shm` puts the data in memory.
+Every run of `nalora-bench` now [writes this table](benchmark-method.md). Until commit fc9d777, `timeprofile` did. It runs a scenario as `nalora-bench run` does, with the same checks. It needs Linux, `perf` and root privileges. `TMPDIR=/dev/shm` puts the data in memory.
 
 ```sh
 go build -o bin/ ./internal/verification/timeprofile

@@ -80,19 +80,15 @@ func checkRecords(
 	command *cobra.Command, s *benchmark.Scenario, schedule *workload.Schedule,
 	inventory *benchmark.Inventory, hosts []*record.Host, outputDirectory string,
 ) error {
-	merged, err := history.Merge(s, schedule, hosts, inventory.CountProcesses(benchmark.RoleLoad))
+	merged, err := history.Merge(s, schedule, inventory, hosts)
 	if err != nil {
 		return err
-	}
-	for _, expected := range inventory.Hosts {
-		if len(expected.Processes) > 0 && !slices.ContainsFunc(hosts, func(host *record.Host) bool { return host.Name == expected.Name }) {
-			merged.MissingHosts = append(merged.MissingHosts, expected.Name)
-		}
 	}
 	result := report.Build(merged)
 	if err := report.WriteFiles(outputDirectory, merged, result); err != nil {
 		return err
 	}
+	result.WriteTimeTables(command.OutOrStdout())
 	result.WriteSummary(command.OutOrStdout())
 	if path := filepath.Join(outputDirectory, report.HTMLFile); result.IsUndecided() {
 		return fmt.Errorf("%w; see %s", errUndecided, path)

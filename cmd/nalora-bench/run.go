@@ -69,7 +69,7 @@ func newRunCommand() *cobra.Command {
 				return err
 			}
 			// A run that fails to start must not leave an earlier run's results looking like its own.
-			for _, name := range []string{report.HistoryFile, report.BalancesFile, report.JSONFile, report.HTMLFile} {
+			for _, name := range []string{report.HistoryFile, report.BalancesFile, report.JSONFile, report.HTMLFile, report.TimeFile} {
 				if err := os.Remove(filepath.Join(options.OutputDirectory, name)); err != nil && !errors.Is(err, os.ErrNotExist) {
 					return err
 				}

@@ -274,6 +274,12 @@ processes = ["validator-%[1]d-0", "validator-%[1]d-1", "validator-%[1]d-2", "val
 	assert.Contains(t, result.Run.Overrides, "duration=2s")
 	assert.Equal(t, []string{node.GetRelease()}, result.Run.Releases)
 	assert.Positive(t, result.Nodes[0].DiskBytes)
+	require.Len(t, result.Time.Machines, 2)
+	clock := result.Time.Machines[1].ClockOffset
+	require.NotNil(t, clock)
+	assert.InDelta(t, 0, float64(clock.Offset), float64(clock.Error)+0.01, "the hosts share a clock")
+	assert.Positive(t, result.Time.Machines[1].ReceivedPacketsPerSecond)
+	assert.Positive(t, result.Time.Roles[0].MessagesPerSecond["consensus"])
 	assert.Positive(t, result.ByzantineMessages["probe_flood"])
 
 	assert.ErrorContains(t, execute("merge", directory, "--set", "seed=2"), "another scenario")

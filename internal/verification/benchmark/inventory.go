@@ -7,9 +7,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/nalora/nalora/internal/config/configfile"
@@ -151,4 +153,13 @@ func (i *Inventory) ComputeFingerprint(s *Scenario) string {
 	encoded, _ := json.Marshal([]any{&portable, i}) // Validation excludes the only failing values, NaN and infinity.
 	digest := sha256.Sum256(encoded)
 	return hex.EncodeToString(digest[:8])
+}
+
+// GetClockReference returns the host against whose clock the others measure theirs, and the address at which it responds: the
+// unused last port of validator-0-0.
+func (i *Inventory) GetClockReference() (hostName, address string) {
+	reference := Process{Role: RoleValidator}
+	endpoint := i.ListEndpoints()[reference]
+	index := slices.IndexFunc(i.Hosts, func(host Host) bool { return slices.Contains(host.Processes, reference) })
+	return i.Hosts[index].Name, net.JoinHostPort(endpoint.Address, strconv.Itoa(endpoint.FirstPort+PortsPerNode-1))
 }

@@ -21,10 +21,11 @@ type History struct {
 	Start    protocol.Timestamp
 	Releases []string // One per host that left a record.
 	// Rows, Outcomes and IDs have one element per submission, in schedule order.
-	Rows     []workload.Row
-	Outcomes []record.Outcome
-	IDs      []protocol.Hash
-	KeyUses  []record.KeyUse // Likewise, but empty in a run without payment keys.
+	Rows        []workload.Row
+	Outcomes    []record.Outcome
+	IDs         []protocol.Hash
+	LoadIndexes []uint16        // Likewise. Nil means that load-0 sent every row.
+	KeyUses     []record.KeyUse // Likewise, but empty in a run without payment keys.
 
 	Rechecks        []record.Recheck // With indexes into Rows.
 	Reads           []record.BalanceRead
@@ -33,11 +34,12 @@ type History struct {
 	Loads           []*record.Load
 	Wakes           []record.Wake // By wake-up, summed over the wallet processes.
 	Nodes           []*record.Node
+	Hosts           []*Host
 	FalsifiedCounts map[benchmark.FalsifyMode]int64
 	ByzantineCounts map[byzantine.Name]int64
 	EndMicros       int64 // The end of the drain.
 	Errors          []string
-	MissingHosts    []string // Hosts of the inventory that have processes and no record. The caller of Merge sets it.
+	MissingHosts    []string // Hosts of the inventory that have processes and no record.
 
 	// Analyze sets the remaining fields.
 	Shards []*Shard
@@ -47,10 +49,10 @@ type History struct {
 }
 
 // Merge combines the records of all hosts of one run.
-func Merge(s *benchmark.Scenario, schedule *workload.Schedule, hosts []*record.Host, loadCount int) (*History, error) {
+func Merge(s *benchmark.Scenario, schedule *workload.Schedule, inventory *benchmark.Inventory, hosts []*record.Host) (*History, error) {
 	h := &History{
 		Scenario:        s,
-		Loads:           make([]*record.Load, loadCount),
+		Loads:           make([]*record.Load, inventory.CountProcesses(benchmark.RoleLoad)),
 		Wakes:           make([]record.Wake, len(s.Wakes)),
 		FalsifiedCounts: map[benchmark.FalsifyMode]int64{},
 		ByzantineCounts: map[byzantine.Name]int64{},
@@ -60,6 +62,13 @@ func Merge(s *benchmark.Scenario, schedule *workload.Schedule, hosts []*record.H
 			return nil, fmt.Errorf("hosts %s and %s recorded different runs", hosts[0].Name, host.Name)
 		}
 		h.addHost(host)
+	}
+	for _, expected := range inventory.Hosts {
+		if index := slices.IndexFunc(hosts, func(host *record.Host) bool { return host.Name == expected.Name }); index >= 0 {
+			h.Hosts = append(h.Hosts, &Host{Usage: hosts[index].Usage, Name: expected.Name, Processes: expected.Processes})
+		} else if len(expected.Processes) > 0 {
+			h.MissingHosts = append(h.MissingHosts, expected.Name)
+		}
 	}
 	if index := slices.Index(h.Loads, nil); index >= 0 {
 		return nil, fmt.Errorf("no host has the record of load-%d", index)
@@ -109,8 +118,10 @@ func (h *History) mergeLoads(schedule *workload.Schedule, host *record.Host) err
 	partition := schedule.NewPartition(len(h.Loads))
 	h.Rows = slices.Collect(schedule.ListRows())
 	rowIndexes := make([][]int32, len(h.Loads))
+	h.LoadIndexes = make([]uint16, len(h.Rows))
 	for index, row := range h.Rows {
 		owner := partition.GetOwner(row.Sender)
+		h.LoadIndexes[index] = uint16(owner)
 		rowIndexes[owner] = append(rowIndexes[owner], int32(index))
 	}
 	h.IDs = h.Loads[0].GetIDs()

@@ -3,10 +3,8 @@ package host
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -36,22 +34,13 @@ func (n *nodeRunner) callAdmin(ctx context.Context, method, path string, body []
 	return body, err
 }
 
-// captureProfile writes a CPU profile of the load period, and for a node a heap profile of its end. It
-// ignores a process of another host.
-func (r *runner) captureProfile(ctx context.Context, process benchmark.Process) error {
-	if !slices.Contains(r.host.Processes, process) || !r.clock.WaitUntil(ctx, 0) {
+// captureLoadProfile writes a CPU profile of the load period, if process is a load process of this host.
+func (r *runner) captureLoadProfile(ctx context.Context, process benchmark.Process) error {
+	if process.Role != benchmark.RoleLoad || !slices.Contains(r.host.Processes, process) || !r.clock.WaitUntil(ctx, 0) {
 		return nil
 	}
-	pathPrefix := filepath.Join(r.OutputDirectory, process.String())
-	if process.Role == benchmark.RoleLoad {
-		return runProfiled(pathPrefix+".pprof", func() { r.clock.WaitUntil(ctx, r.Scenario.Duration.Microseconds()) })
-	}
-	for _, n := range r.nodes {
-		if n.process == process {
-			return n.wrapError("profile", n.writeProfiles(ctx, pathPrefix))
-		}
-	}
-	return nil
+	path := filepath.Join(r.OutputDirectory, process.String()+".pprof")
+	return runProfiled(path, func() { r.clock.WaitUntil(ctx, r.Scenario.Duration.Microseconds()) })
 }
 
 // runProfiled calls run, and writes this process's CPU profile during that call to path, unless path is empty.
@@ -67,11 +56,4 @@ func runProfiled(path string, run func()) error {
 	run()
 	pprof.StopCPUProfile()
 	return os.WriteFile(path, profile.Bytes(), 0o600)
-}
-
-func (n *nodeRunner) writeProfiles(ctx context.Context, pathPrefix string) error {
-	seconds := math.Ceil(n.Scenario.Duration.Seconds())
-	cpu, cpuErr := n.callAdmin(ctx, http.MethodGet, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", seconds), nil)
-	heap, heapErr := n.callAdmin(ctx, http.MethodGet, "/debug/pprof/heap", nil)
-	return errors.Join(cpuErr, heapErr, os.WriteFile(pathPrefix+".pprof", cpu, 0o600), os.WriteFile(pathPrefix+".heap.pprof", heap, 0o600))
 }

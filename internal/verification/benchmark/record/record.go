@@ -25,6 +25,7 @@ type Host struct {
 	Nodes           []*Node
 	Loads           []*Load
 	Wakes           []*Wake
+	Usage           Usage
 	Supplies        []Supply                        // By shard, on the host of the first load process.
 	LieCounts       map[benchmark.FalsifyMode]int64 // Falsified responses. Stored records use this field name.
 	ByzantineCounts map[byzantine.Name]int64        // Messages that deviated from the protocol.

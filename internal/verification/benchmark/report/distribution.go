@@ -48,19 +48,20 @@ func toSeconds(micros int64) Number { return Number(micros) / 1e6 }
 // Distribution holds exact nearest-rank percentiles in milliseconds. They are 0 if Count is.
 type Distribution struct {
 	P50   Number `json:"p50"`
+	P90   Number `json:"p90"`
 	P99   Number `json:"p99"`
 	Max   Number `json:"max"`
 	Count int    `json:"count"`
 }
 
 // newDistribution sorts values.
-func newDistribution(values []Number) Distribution {
+func newDistribution[T Number | float32](values []T) Distribution {
 	if len(values) == 0 {
 		return Distribution{}
 	}
 	slices.Sort(values)
-	getPercentile := func(percent int) Number { return values[(len(values)*percent+99)/100-1] }
-	return Distribution{P50: getPercentile(50), P99: getPercentile(99), Max: getPercentile(100), Count: len(values)}
+	getPercentile := func(percent int) Number { return Number(values[(len(values)*percent+99)/100-1]) }
+	return Distribution{P50: getPercentile(50), P90: getPercentile(90), P99: getPercentile(99), Max: getPercentile(100), Count: len(values)}
 }
 
 func computeLatency(scheduledMicros, verifiedMicros int64) Number {

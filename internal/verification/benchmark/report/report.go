@@ -44,6 +44,7 @@ type Report struct {
 	CrashTrials       []CrashTrial                    `json:"crash_trials"`
 	Nodes             []Node                          `json:"nodes"`
 	Timeline          []TimelinePoint                 `json:"timeline"`
+	Time              Time                            `json:"time"`
 	Run               Run                             `json:"run"`
 	Scenario          *benchmark.Scenario             `json:"scenario"`
 	GoVersion         string                          `json:"go_version"`
@@ -102,6 +103,7 @@ func Build(h *history.History) *Report {
 	}
 	r.SettledPerSecond = Number(settledCount) / Number(h.Scenario.Duration.Seconds())
 	r.Resources = buildResources(h, r.Nodes, settledCount)
+	r.Time = buildTime(h, r.Nodes)
 	r.BalanceReads.Latency, r.BalanceReads.Verified = summarizeReads(h.Reads)
 	r.BalanceReads.Failed = len(h.Reads) - r.BalanceReads.Verified
 	for _, shard := range h.Shards {

@@ -24,8 +24,8 @@ func TestFiguresOfTheIdealRun(t *testing.T) {
 	r := report.Build(ideal.New(t))
 	assert.True(t, r.Passed)
 	assert.InDelta(t, 6.0/36, float64(r.SettledPerSecond), 1e-9, "a retry is not a distinct transfer")
-	assert.Equal(t, report.Distribution{P50: 130, P99: 6130, Max: 6130, Count: 3}, r.SameShard)
-	assert.Equal(t, report.Distribution{P50: 230, P99: 8130, Max: 8130, Count: 3}, r.CrossShard)
+	assert.Equal(t, report.Distribution{P50: 130, P90: 6130, P99: 6130, Max: 6130, Count: 3}, r.SameShard)
+	assert.Equal(t, report.Distribution{P50: 230, P90: 8130, P99: 8130, Max: 8130, Count: 3}, r.CrossShard)
 	assert.Equal(t, report.Number(120), r.Shards[1].MaxCertificationGap, "the stall is no gap")
 	assert.InDelta(t, 2*3.6e6/6, float64(r.ValidatorCPUPerTransfer), 1e-3)
 	require.Len(t, r.Stalls, 1)
@@ -119,8 +119,8 @@ func TestWakeSeparatesWalletsFromGateways(t *testing.T) {
 		{}, {Micros: begin, CPUMicros: begin / 10}, {Micros: begin + 2*ideal.Second, CPUMicros: begin/10 + 1_200_000},
 	}
 	wake := report.Build(h).Wakes[0]
-	assert.Equal(t, report.Distribution{P50: 1500, P99: 1800, Max: 1800, Count: 2}, wake.QueueTime)
-	assert.Equal(t, report.Distribution{P50: 500, P99: 500, Max: 500, Count: 1}, wake.ServiceTime)
+	assert.Equal(t, report.Distribution{P50: 1500, P90: 1800, P99: 1800, Max: 1800, Count: 2}, wake.QueueTime)
+	assert.Equal(t, report.Distribution{P50: 500, P90: 500, P99: 500, Max: 500, Count: 1}, wake.ServiceTime)
 	assert.InDeltaSlice(t, []float64{4, 2, 500, 0.6},
 		[]float64{
 			float64(wake.CPUPerWallet), float64(wake.CPUPerCore), float64(wake.GatewayCPUPerWallet), float64(wake.GatewayMaxCPUCores),

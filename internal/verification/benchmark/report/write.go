@@ -24,6 +24,7 @@ const (
 	BalancesFile  = "balances.csv"
 	JSONFile      = "report.json"
 	HTMLFile      = "report.html"
+	TimeFile      = "time.md"
 	PlotDirectory = "plots"
 )
 
@@ -44,10 +45,15 @@ func WriteFiles(directory string, h *history.History, r *Report) error {
 	return errors.Join(
 		writeFile(filepath.Join(directory, HistoryFile), func(output *bufio.Writer) error { return writeHistory(output, h) }),
 		writeFile(filepath.Join(directory, BalancesFile), func(output *bufio.Writer) error { return writeBalances(output, h) }),
+		writeFile(filepath.Join(directory, TimeFile), func(output *bufio.Writer) error { r.WriteTimeTables(output); return nil }),
 		writeFile(filepath.Join(directory, HTMLFile), func(output *bufio.Writer) error {
 			return templates.ExecuteTemplate(output, "report.html.tmpl", map[string]any{
-				"Report": r, "Promises": r.listPromises(), "Plots": plots,
-				"Tables": []table{buildFaultTable(r), buildStallTable(r), buildWakeTable(r), buildShardTable(r)},
+				"Report":   r,
+				"Promises": r.listPromises(),
+				"Plots":    plots,
+				"Tables": append(
+					[]table{buildFaultTable(r), buildStallTable(r), buildWakeTable(r), buildShardTable(r)},
+					r.listTimeTables()...),
 			})
 		}),
 		writeFile(filepath.Join(directory, JSONFile), func(output *bufio.Writer) error {
