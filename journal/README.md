@@ -28,6 +28,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 
 ## Recovery
 
+- [Read errors, and receipts that outlive their block](read-errors.md)
 - [The recovery model: sequential losses, and terms](recovery-model.md)
 - [Review of the recovery code](recovery-review.md)
 - [The recovery drill](recovery-drill.md)

@@ -164,3 +164,60 @@ func TestReceiptsOfARemovedArchiveHaveNotExpired(t *testing.T) {
 		require.Equal(t, test.isExpired, errors.Is(err, receiptstore.ErrExpired), name)
 	}
 }
+
+// commitPayment finalizes one transfer of amount on source and on running, and returns its ID.
+func commitPayment(t *testing.T, running *storage, source *ledgertest.Chain, amount uint64) protocol.Hash {
+	added := source.AppendTransactions(source.SignTransfer(source.GetAccount(1), source.GetAccount(2).Address, amount))
+	require.NoError(t, running.chain.Import(added.Block))
+	require.NoError(t, running.chain.Finalize(source.Network.Genesis.Time.Time(), &source.CertifyTip().Certificate))
+	return added.Receipts[0].TransactionID
+}
+
+func TestReceiptsAreNotDurableBeforeTheirBlock(t *testing.T) {
+	network, disk := ledgertest.NewNetwork(ledgertest.Options{}), storetest.NewDisk()
+	running := openTestStorage(t, network, disk, &peertest.Executor{})
+	commitPayment(t, running, network.NewChain(t, 0), 1)
+	require.NoError(t, running.receipts.Sync())
+	restarted := openTestStorage(t, network, disk.Crash(0, 0), &peertest.Executor{})
+	require.EqualValues(t, 1, restarted.chain.GetCommitted().Header.Height)
+}
+
+func TestReceiptsOfAnAbandonedBlockAreReplaced(t *testing.T) {
+	for _, isFoundByScrub := range []bool{false, true} {
+		network, disk, executor := ledgertest.NewNetwork(ledgertest.Options{}), storetest.NewDisk(), &peertest.Executor{}
+		running := openTestStorage(t, network, disk, executor)
+		abandonedID := commitPayment(t, running, network.NewChain(t, 0), 1)
+		require.NoError(t, running.close())
+		abandoned := disk.Crash(100, 0)
+		require.NoError(t, disk.RemoveAll("data/current"))
+
+		running = openTestStorage(t, network, disk, executor)
+		finalID := commitPayment(t, running, network.NewChain(t, 0), 2)
+		if isFoundByScrub { // Format version 4 kept the old receipts, and a checkpoint has passed them.
+			source := network.NewChain(t, 0)
+			require.NoError(t, errors.Join(running.close(), disk.RemoveAll("data")))
+			running = openTestStorage(t, network, disk, executor)
+			for amount := range uint64(6) {
+				commitPayment(t, running, source, 2+amount)
+				executor.RunAll(network.Genesis.Time.Time())
+			}
+			require.NoError(t, errors.Join(running.close(), disk.RemoveAll("data/archive")))
+			storetest.CopyFiles(t, abandoned, "data/archive", disk, "data/archive")
+			running = openTestStorage(t, network, disk, executor)
+			require.ErrorIs(t, running.receipts.Scrub(func(int) error { return nil }), receiptstore.ErrForeignBranch)
+		}
+		for _, id := range []protocol.Hash{abandonedID, finalID} {
+			_, err := running.receipts.NewReader(1).FindByID(id)
+			require.ErrorIs(t, err, receiptstore.ErrIncomplete)
+		}
+		require.NoError(t, running.close())
+
+		running = openTestStorage(t, network, disk, executor)
+		running.tick(network.Genesis.Time.Time())
+		executor.RunAll(network.Genesis.Time.Time())
+		_, err := running.receipts.NewReader(1).FindByID(finalID)
+		require.NoError(t, err)
+		_, err = running.receipts.NewReader(1).FindByID(abandonedID)
+		require.ErrorIs(t, err, receiptstore.ErrNotFound)
+	}
+}

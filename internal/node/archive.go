@@ -21,8 +21,6 @@ import (
 )
 
 const (
-	// defaultRegion is the region that S3-compatible servers without regions accept.
-	defaultRegion = "us-east-1"
 	// A gateway uploads a segment within gatewayUploadDelay. A validator waits 1 to 2 times validatorUploadDelay for a gateway to do so.
 	gatewayUploadDelay   = time.Second
 	validatorUploadDelay = 8 * time.Second
@@ -76,19 +74,26 @@ func openArchiveCopy(entry config.ArchiveCopy) (objectstore.Store, error) {
 	if entry.Directory != "" {
 		return objectstore.NewInterruptible(objectstore.Directory(entry.Directory)), nil
 	}
-	var credentials config.ArchiveCredentials
 	endpoint, err := entry.ParseEndpoint()
-	if err := cmp.Or(err, atomicfile.CheckPrivate(entry.Credentials, 0o640)); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	// The decoder's error can quote the secret.
-	if configfile.DecodeFile(entry.Credentials, &credentials) != nil || credentials.AccessKeyID == "" || credentials.SecretAccessKey == "" {
-		return nil, fmt.Errorf("%s must be a readable TOML file with the strings access_key_id and secret_access_key", entry.Credentials)
-	}
 	return objectstore.NewBucket(objectstore.BucketConfig{
-		Endpoint: endpoint, Name: entry.Bucket, Region: cmp.Or(entry.Region, defaultRegion),
-		AccessKeyID: credentials.AccessKeyID, SecretAccessKey: credentials.SecretAccessKey,
+		Endpoint: endpoint, Name: entry.Bucket, Region: entry.Region,
+		ReadCredentials: func() (string, string, error) { return readArchiveCredentials(entry.Credentials) },
 	})
+}
+
+func readArchiveCredentials(path string) (accessKeyID, secretAccessKey string, _ error) {
+	if err := atomicfile.CheckPrivate(path, 0o640); err != nil {
+		return "", "", err
+	}
+	// The decoder's error can quote the secret.
+	var credentials config.ArchiveCredentials
+	if configfile.DecodeFile(path, &credentials) != nil || credentials.AccessKeyID == "" || credentials.SecretAccessKey == "" {
+		return "", "", fmt.Errorf("%s must be a readable TOML file with the strings access_key_id and secret_access_key", path)
+	}
+	return credentials.AccessKeyID, credentials.SecretAccessKey, nil
 }
 
 func (n *Node) openArchive(ctx context.Context) (err error) {

@@ -1,18 +1,31 @@
 package chain
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 
 	"github.com/nalora/nalora/internal/storage/store"
 )
 
-const archiveStartPrefix = "archive-start-"
+const (
+	archiveStartPrefix   = "archive-start-"
+	maxArchiveStartBytes = 32
+)
 
-// ReadArchiveStart returns the height that SaveArchiveStart has stored for kind, or zero. It is safe off the loop.
+// ReadArchiveStart returns the height that SaveArchiveStart has stored for kind, or zero. If that height is unreadable, it
+// returns 1, which excuses no missing object. It is safe off the loop.
 func (c *Chain) ReadArchiveStart(kind string) (height uint64) {
-	if file, err := c.config.FS.Open(c.store.GetPath(archiveStartPrefix + kind)); err == nil {
-		_, _ = fmt.Fscan(file, &height)
+	file, err := store.NewRetryingFS(c.config.FS).Open(c.store.GetPath(archiveStartPrefix + kind))
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0
+	} else if err == nil {
+		_, err = fmt.Fscan(io.NewSectionReader(file, 0, maxArchiveStartBytes), &height)
 		_ = file.Close() // Nothing was written.
+	}
+	if err != nil {
+		return 1
 	}
 	return height
 }

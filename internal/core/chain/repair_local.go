@@ -100,7 +100,8 @@ func (c *Chain) rewriteManifest(index uint64) error {
 	c.saveMutex.Lock()
 	defer c.saveMutex.Unlock()
 	path := c.store.GetPath(manifestNames[index])
-	if err := errors.Join(c.manifestLogs[index].Abandon(), c.config.FS.RemoveAll(path)); err != nil {
+	_, err := store.SetAside(c.config.FS, path)
+	if err := errors.Join(err, c.manifestLogs[index].Abandon()); err != nil {
 		return err
 	}
 	log, _, err := store.OpenLog(c.config.FS, path)

@@ -101,8 +101,8 @@ func (c *Checker) readCreditedRecord() creditedRecord {
 		err = codec.Decode(records[0], &record)
 	}
 	if err != nil {
-		c.config.Logger.Warn("discarding the stored headers of other shards",
-			"error", errors.Join(err, c.config.FS.RemoveAll(c.config.CreditedPath)))
+		asidePath, renameErr := store.SetAside(c.config.FS, c.config.CreditedPath)
+		c.config.Logger.Warn("cannot read the stored headers of other shards", "moved_to", asidePath, "error", errors.Join(err, renameErr))
 	}
 	if err != nil || len(record.headers) != len(c.credited) || len(record.outboxSizes) != len(c.credited) {
 		return newCreditedRecord(len(c.credited))

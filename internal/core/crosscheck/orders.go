@@ -3,7 +3,6 @@ package crosscheck
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -157,11 +156,11 @@ func (c *Checker) getOrdersPath() string {
 
 // loadOrders treats a damaged file like a lost one, whose orders the peers supply.
 func (c *Checker) loadOrders() error {
-	log, records, err := store.OpenLog(c.config.FS, c.getOrdersPath())
-	if errors.Is(err, store.ErrDamaged) {
-		c.config.Logger.Error("discarding the damaged record of restart orders", "error", err)
-		return c.config.FS.RemoveAll(c.getOrdersPath())
-	} else if err == nil {
+	log, records, asidePath, err := store.OpenLogOrSetAside(c.config.FS, c.getOrdersPath())
+	if asidePath != "" {
+		c.config.Logger.Error("the record of restart orders is damaged, and counts as lost", "moved_to", asidePath)
+	}
+	if err == nil {
 		err = log.Abandon()
 	}
 	for index := 0; err == nil && index < len(records); index++ {

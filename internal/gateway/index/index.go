@@ -48,7 +48,7 @@ func Open(fileSystem vfs.FS, directory string) (*Index, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	x := &Index{Budget: store.UnlimitedBudget{}, fileSystem: fileSystem, directory: directory, log: log}
+	x := &Index{Budget: store.UnlimitedBudget{}, fileSystem: store.NewRetryingFS(fileSystem), directory: directory, log: log}
 	if len(records) > 0 {
 		err = codec.Decode(records[0], &x.stored)
 	}

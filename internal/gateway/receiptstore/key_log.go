@@ -112,7 +112,7 @@ func (s *Store) openKeyLog() (*keyLog, error) {
 	}
 	k := &keyLog{index: opened, active: newKeyBuffer(), frozen: newKeyBuffer(), holes: summary.holes, summary: summary}
 	indexer := keyIndexer{keys: k}
-	directory := s.config.FS.PathJoin(s.config.Directory, keyLogDirectory)
+	directory := s.getPath(keyLogDirectory)
 	if k.log, err = store.ListSegments(s.config.FS, directory, s.config.SegmentBytes); err == nil {
 		err = k.log.Recover(summary.end, store.Visitor{VisitRecord: indexer.visitRecord})
 	}

@@ -244,6 +244,9 @@ func (r *Reader) FindByKey(sender protocol.Address, paymentKey protocol.PaymentK
 // ListKeys returns the concatenation of the count payment keys of account that follow its first afterCount.
 // The account must have that many at the reader's height.
 func (r *Reader) ListKeys(account protocol.Address, afterCount uint64, count int) ([]byte, error) {
+	if r.store.isForeign.Load() {
+		return nil, fmt.Errorf("%w: %w", ErrIncomplete, ErrForeignBranch)
+	}
 	keys, err := r.store.keys.listKeys(account, afterCount+1, count, r.fillColdKeys)
 	return keys, r.checkRead(err)
 }

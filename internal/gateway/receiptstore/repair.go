@@ -147,8 +147,8 @@ func (s *Store) scrubReceipts(pace func(int) error, shouldIndex bool, keyHoles s
 	var maxHeight uint64
 	scanner := blockScanner{visitBlock: func(block *storedBlock) error {
 		lost, maxHeight = lost.RemoveRange(block.height, block.height+1), max(maxHeight, block.height)
-		if !shouldIndex && len(keyHoles) == 0 {
-			return nil
+		if err := s.compareWithHeader(block.record); err != nil || (!shouldIndex && len(keyHoles) == 0) {
+			return err
 		}
 		return s.restoreBlock(block, shouldIndex, len(keyHoles) > 0, block.height == maxHeight)
 	}}

@@ -63,6 +63,13 @@ type Config struct {
 	// GetArchiveStart, if set, returns the height below which a retention had deleted the blocks before there was a cold store, or 0 if
 	// that is not known yet.
 	GetArchiveStart func() uint64
+	// SyncBlocks, if set, precedes each write of receipts or keys. It must make the blocks of all added receipts durable.
+	SyncBlocks func() error
+	// ReadHeader, if set, lets Scrub compare the stored receipts with the finalized headers.
+	ReadHeader func(height uint64) (*protocol.Header, error)
+	// OnForeignBranch, if set, is called once the store is found to hold the receipts of an abandoned block. Until it is opened
+	// again, which discards its content, it finds nothing.
+	OnForeignBranch func(error)
 	Logger          *slog.Logger // Optional.
 }
 
@@ -79,6 +86,7 @@ type Store struct {
 	config       Config
 	coverage     atomic.Pointer[coverage] // Changed under storeMutex.
 	repair       repairState
+	isForeign    atomic.Bool // See markForeign.
 	coldErrorLog rate.Sometimes
 
 	syncMutex          sync.Mutex
@@ -109,7 +117,7 @@ func Open(config Config) (*Store, error) {
 	if s.index, err = s.openIndex(receiptIndexDirectory, point); err != nil {
 		return nil, fmt.Errorf("open the receipt store %s: %w", config.Directory, err)
 	}
-	if point.hasRawKeys {
+	if point, err = s.discardForeignBranch(point); err == nil && point.hasRawKeys {
 		point, err = s.discardIndex(point)
 	}
 	s.coverage.Store(&point.coverage)
@@ -125,12 +133,13 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the receipt store %s: %w", config.Directory, err), s.index.Close())
 	}
+	s.log.BeforeWrite, s.keys.log.BeforeWrite = config.SyncBlocks, config.SyncBlocks
 	return s, nil
 }
 
 // openIndex decodes the index's recovery point into point. It replaces an index that cannot be opened by an empty one.
 func (s *Store) openIndex(name string, point codec.Value) (*index.Index, error) {
-	directory := s.config.FS.PathJoin(s.config.Directory, name)
+	directory := s.getPath(name)
 	opened, encodedPoint, err := index.Open(s.config.FS, directory)
 	if errors.Is(err, store.ErrDamaged) {
 		s.config.Logger.Error("an index is damaged; rebuilding it from its log", "error", err)
@@ -161,7 +170,7 @@ func (s *Store) discardIndex(stored *recoveryPoint) (*recoveryPoint, error) {
 }
 
 func (s *Store) recoverLog(start store.Position) (err error) {
-	directory := s.config.FS.PathJoin(s.config.Directory, receiptLogDirectory)
+	directory := s.getPath(receiptLogDirectory)
 	if s.log, err = store.ListSegments(s.config.FS, directory, s.config.SegmentBytes); err != nil {
 		return err
 	}
@@ -195,7 +204,10 @@ func (s *Store) recoverLog(start store.Position) (err error) {
 // storeBlock appends block to the log and the index, unless they have it. The caller holds storeMutex.
 func (s *Store) storeBlock(block queuedBlock) error {
 	height, receipts := block.height, block.receipts
-	if stored := s.coverage.Load(); stored.heights.Contains(height) || (s.config.NewColdReader != nil && height < stored.firstHeight) {
+	if stored := s.coverage.Load(); stored.heights.Contains(height) {
+		s.compareStoredBlock(block)
+		return nil
+	} else if s.isForeign.Load() || (s.config.NewColdReader != nil && height < stored.firstHeight) {
 		return nil
 	}
 	blockPosition, err := s.log.Append(newBlockRecord(height, uint64(len(receipts)), block.readNode))

@@ -153,7 +153,7 @@ func (c *segmentCheck) downloadCopy(next *segmentCopy, expectedSize int64) error
 // harmless. But an object is not built for a store that fails every request.
 func (c *segmentCheck) isFaulty(checked *segmentCopy) bool {
 	return checked.err != nil && checked.isResponsive() && !errors.Is(checked.err, objectstore.ErrRangeIgnored) &&
-		!errors.Is(checked.err, damage.ErrUnavailable) &&
+		!errors.Is(checked.err, objectstore.ErrThrottled) && !errors.Is(checked.err, damage.ErrUnavailable) &&
 		(c.valid != nil || needsUpload(checked.err) || errors.Is(checked.err, errRequestFailed))
 }
 

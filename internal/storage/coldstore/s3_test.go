@@ -51,7 +51,7 @@ func startSeaweedFS(t *testing.T) (createBucket func() objectstore.BucketConfig,
 	t.Cleanup(stopServer)
 	config := objectstore.BucketConfig{
 		Endpoint: &url.URL{Scheme: "http", Host: fmt.Sprint("127.0.0.1:", firstPort)},
-		Name:     "history", Region: "us-east-1", AccessKeyID: "id", SecretAccessKey: "secret",
+		Name:     "history", Region: "us-east-1", ReadCredentials: func() (string, string, error) { return "id", "secret", nil },
 	}
 	client, err := minio.New(config.Endpoint.Host, &minio.Options{
 		Creds: credentials.NewStaticV4("id", "secret", ""), Region: config.Region,
@@ -88,7 +88,7 @@ func TestExternalSeaweedFSHoldsACopy(t *testing.T) {
 	identity, err := age.GenerateHybridIdentity()
 	require.NoError(t, err)
 
-	config.SecretAccessKey = "incorrect"
+	config.ReadCredentials = func() (string, string, error) { return "id", "incorrect", nil }
 	unauthorized, err := objectstore.NewBucket(config)
 	require.NoError(t, err)
 	refused := newFixture(t, Config{Copies: []objectstore.Store{unauthorized, newStore(t)}})

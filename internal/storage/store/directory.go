@@ -81,9 +81,13 @@ var errUnopenable = errors.New("the device cannot open the file")
 
 // fileOpener opens the files of one directory for writing.
 type fileOpener struct {
-	fileSystem   vfs.FS
+	fileSystem   *RetryingFS
 	directory    string
 	hasDirectory bool
+}
+
+func newFileOpener(fileSystem vfs.FS, directory string) fileOpener {
+	return fileOpener{fileSystem: NewRetryingFS(fileSystem), directory: directory}
 }
 
 func (o *fileOpener) makeDirectory() (err error) {

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -50,6 +51,7 @@ type Log struct {
 
 // OpenLog returns the log in the directory at path, and its records. It writes nothing: the first Sync creates the
 // directory. It drops a torn tail. If a current record is lost, it returns ErrDamaged with a log that must be rewritten.
+// That error also satisfies IsDeviceError if the record may be intact.
 func OpenLog(fileSystem vfs.FS, path string) (*Log, [][]byte, error) {
 	segments, err := ListSegments(fileSystem, path, logSegmentBytes)
 	if err != nil {
@@ -65,9 +67,26 @@ func OpenLog(fileSystem vfs.FS, path string) (*Log, [][]byte, error) {
 		return nil, nil, fmt.Errorf("read %s: %w", path, err)
 	}
 	if merged.isDamaged {
-		return &Log{segments: segments}, nil, fmt.Errorf("%w: %s has an invalid record or lacks a segment", ErrDamaged, path)
+		err = fmt.Errorf("%w: %s has an invalid record or lacks a segment", ErrDamaged, path)
+		return &Log{segments: segments}, nil, errors.Join(err, segments.fileSystem.GetFailure())
 	}
 	return &Log{segments: segments}, merged.records, nil
+}
+
+// OpenLogOrSetAside is OpenLog for records that cannot be recomputed. If the device has returned invalid bytes, it renames the
+// directory to asidePath, and returns an empty log. If the device has failed a read, it changes nothing and returns an error.
+func OpenLogOrSetAside(fileSystem vfs.FS, path string) (log *Log, records [][]byte, asidePath string, err error) {
+	log, records, err = OpenLog(fileSystem, path)
+	if IsDeviceError(err) {
+		cause, _ := errors.AsType[syscall.Errno](err)
+		return nil, nil, "", fmt.Errorf("the disk cannot read %s, which may be intact. Start again once the disk works, "+
+			"or move that directory away to continue as after its loss: %w", path, cause)
+	} else if errors.Is(err, ErrDamaged) {
+		if asidePath, err = SetAside(fileSystem, path); err == nil {
+			log, records, err = OpenLog(fileSystem, path)
+		}
+	}
+	return log, records, asidePath, err
 }
 
 // Append buffers a copy of record. It performs no I/O.

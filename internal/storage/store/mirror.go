@@ -24,7 +24,7 @@ type Mirror struct {
 	generation   uint64
 	earlierFiles []mirrorFile // Of earlier generations, in the order of their names.
 	files        []mirrorFile // In the order of their positions.
-	// unreadableFiles are of earlier generations too. Their deletion may fail for good.
+	// unreadableFiles are of earlier generations too. The device has failed a read of each, so they are set aside.
 	unreadableFiles []mirrorFile
 }
 
@@ -38,7 +38,7 @@ type mirrorFile struct {
 // processes left there to visitRecord. It writes nothing.
 func OpenMirror(source *Segments, directory string, retainedBytes uint64, visitRecord func(payload []byte)) (*Mirror, error) {
 	m := &Mirror{
-		fileOpener: fileOpener{fileSystem: source.fileSystem, directory: directory}, fileBytes: source.segmentBytes,
+		fileOpener: newFileOpener(source.fileSystem, directory), fileBytes: source.segmentBytes,
 		backlog: &mirrorBacklog{retainedBytes: retainedBytes, chunkBytes: min(maxChunkBytes, source.segmentBytes/16)},
 	}
 	names, err := ListDirectory(m.fileSystem, directory)
@@ -51,7 +51,8 @@ func OpenMirror(source *Segments, directory string, retainedBytes uint64, visitR
 			return nil, fmt.Errorf("%s holds %q, which is not a mirror file in format version 1", directory, name)
 		}
 		m.generation = file.generation + 1
-		if err := m.scanFile(file, visitRecord); IsUnreadable(err) {
+		m.fileSystem = NewRetryingFS(m.fileSystem)
+		if err := m.scanFile(file, visitRecord); m.fileSystem.GetFailure() != nil {
 			m.unreadableFiles = append(m.unreadableFiles, file)
 			continue
 		} else if err != nil {
@@ -95,7 +96,10 @@ func (m *Mirror) Update() error {
 		return fmt.Errorf("write to %s: %w", m.directory, err)
 	}
 	for ; len(m.unreadableFiles) > 0; m.unreadableFiles = m.unreadableFiles[1:] {
-		_ = m.fileSystem.Remove(m.getPath(m.unreadableFiles[0]))
+		file, asideDirectory := m.unreadableFiles[0], m.directory+asideSuffix
+		if m.fileSystem.MkdirAll(asideDirectory, 0o700) == nil { // A damaged inode may prevent the rename for good.
+			_ = m.fileSystem.Rename(m.getPath(file), m.fileSystem.PathJoin(asideDirectory, file.getName()))
+		}
 	}
 	return nil
 }

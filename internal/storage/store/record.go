@@ -6,7 +6,6 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
-	"syscall"
 )
 
 // A record is its payload's length, a checksum and the payload. A sync marker is a record header with
@@ -63,11 +62,8 @@ func (e extent) readBytes(position Position, length uint64) ([]byte, error) {
 	return data, err
 }
 
-// IsUnreadable reports whether err is that of a read beyond the end of a file, of a bad sector, or of damaged metadata.
-func IsUnreadable(err error) bool {
-	const linuxEUCLEAN = syscall.Errno(117)
-	return errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, linuxEUCLEAN)
-}
+// IsUnreadable reports whether err is that of a read beyond the end of a file, or a device error.
+func IsUnreadable(err error) bool { return errors.Is(err, io.EOF) || IsDeviceError(err) }
 
 // readRecord returns the payload at position, which is nil for a marker, or errInvalidRecord.
 func (e extent) readRecord(position Position) ([]byte, error) {
@@ -129,7 +125,7 @@ type failureRecorder struct {
 
 func (r *failureRecorder) ReadAt(buffer []byte, offset int64) (int, error) {
 	byteCount, err := r.ReaderAt.ReadAt(buffer, offset)
-	if IsUnreadable(err) && !errors.Is(err, io.EOF) {
+	if IsDeviceError(err) {
 		r.failedEnd = max(r.failedEnd, offset+int64(len(buffer)))
 	}
 	return byteCount, err

@@ -23,6 +23,9 @@ const segmentNameFormat = "%016x.v1"
 type Segments struct {
 	fileOpener
 	segmentBytes uint64
+	// BeforeWrite, if set, is called between the last Append that a Sync covers and its write. It can make the data durable from which
+	// those records derive. Its error fails the Sync.
+	BeforeWrite func() error
 
 	mutex  sync.Mutex // Guards the next group, and is never held during I/O.
 	bases  []Position // The first position of each segment file.

@@ -18,15 +18,16 @@ func OpenSegments(
 		return nil, err
 	}
 	return s, s.Recover(start, Visitor{VisitRecord: visit, VisitDamage: func(damaged Range) error {
-		return fmt.Errorf("%w: %s has no valid record at position %d", ErrDamaged, directory, damaged.Begin)
+		return errors.Join(fmt.Errorf("%w: %s has no valid record at position %d", ErrDamaged, directory, damaged.Begin),
+			s.fileSystem.GetFailure())
 	}})
 }
 
 // ListSegments finds the segments in directory, which need not exist. Recover must be called next. A
 // new segment begins once the current one holds segmentBytes.
 func ListSegments(fileSystem vfs.FS, directory string, segmentBytes uint64) (*Segments, error) {
-	s := &Segments{fileOpener: fileOpener{fileSystem: fileSystem, directory: directory}, segmentBytes: segmentBytes, needsSegment: true}
-	names, err := ListDirectory(fileSystem, directory)
+	s := &Segments{fileOpener: newFileOpener(fileSystem, directory), segmentBytes: segmentBytes, needsSegment: true}
+	names, err := ListDirectory(s.fileSystem, directory)
 	for _, name := range names {
 		var base Position
 		name, isReplaced := strings.CutSuffix(name, replacementSuffix)
@@ -104,16 +105,17 @@ func (s *Segments) recoverNewest(segment extent, visitor Visitor) error {
 	}
 	s.open.begin = end
 	if reads.failedEnd > int64(end-segment.begin) { // A failed read may hide a marker, so the tail does not count as torn.
-		if err := visitor.reportDamage(end, segment.end); err != nil {
-			return err
-		}
+		// The next segment must not hide it either, because a later read may succeed.
+		s.open.begin, s.needsSegment, s.recovered = segment.end, true, buffer{}
+		return visitor.reportDamage(end, segment.end)
 	}
 	s.needsSegment = end != segment.end || end-segment.begin >= s.segmentBytes
 	if end > s.recovered.begin {
 		s.recovered.data, err = segment.readBytes(s.recovered.begin, end-s.recovered.begin)
 	}
 	if errors.Is(err, errInvalidRecord) {
-		return fmt.Errorf("%w: %s fails a read at position %d", ErrDamaged, s.directory, s.recovered.begin)
+		return errors.Join(fmt.Errorf("%w: %s fails a read at position %d", ErrDamaged, s.directory, s.recovered.begin),
+			s.fileSystem.GetFailure())
 	}
 	return err
 }

@@ -88,6 +88,11 @@ func (s *Segments) writeSealed() error {
 	if len(s.sealed.data) == 0 {
 		return nil
 	}
+	if s.BeforeWrite != nil {
+		if err := s.BeforeWrite(); err != nil {
+			return err
+		}
+	}
 	if err := s.selectSegment(); err != nil {
 		return err
 	}

@@ -42,7 +42,7 @@ type Table struct {
 // NewTable returns the table in the file at path, which the first Sync creates. The path names the
 // format version.
 func NewTable(fileSystem vfs.FS, path string) *Table {
-	return &Table{fileOpener: fileOpener{fileSystem: fileSystem, directory: fileSystem.PathDir(path)}, path: path + ".v1"}
+	return &Table{fileOpener: newFileOpener(fileSystem, fileSystem.PathDir(path)), path: path + ".v1"}
 }
 
 // Put buffers row. It performs no I/O.
