@@ -73,7 +73,7 @@ func TestFeedTellsAQuietAccountFromAStallAndFromARefusal(t *testing.T) {
 
 func TestProxyFeedReportsAStallOnlyOnRequest(t *testing.T) {
 	for query, expected := range map[string]string{
-		"": `^$`, "?status=true": `^{"feed_status":"stalled","message":".+"}\n{"feed_status":"current"}\n$`,
+		"": `^ {3,4}$`, "?status=true": `^({"feed_status":"stalled","message":".+"}\n){1,2}({"feed_status":"current"}\n){2,3}$`,
 	} {
 		runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
 			account := openAccount(n.newClient(client.Options{}), n.GetAccount(0, 2))

@@ -16,7 +16,8 @@ const signatureTimeout = time.Minute
 type Signer interface {
 	PublicKey() protocol.PublicKey
 	// Sign returns the plain Ed25519 signature of message, which starts with a domain tag: "NTX" for a
-	// transaction, "NRT" for a read token, "NRD" for a delegation and "NOR" for an order. It must return when ctx ends.
+	// transaction, "NRT" for a read token, "NRD" for a delegation, "NOR" for an order and "NRQ" for a payment request.
+	// It must return when ctx ends.
 	Sign(ctx context.Context, message []byte) (protocol.Signature, error)
 }
 

@@ -44,6 +44,7 @@ type proxyOptions struct {
 	timeout                  time.Duration
 	readTokenPaths           []string
 	requestLogPath           string
+	webhook                  webhookFlags
 	certificate              httpserver.CertificateFiles
 }
 
@@ -68,6 +69,7 @@ Every request but /healthz carries "Authorization: Bearer TOKEN". Whoever has th
 	command.Flags().StringVar(&options.requestLogPath, "request-log", "", "append one JSON line per request to this `file`")
 	command.Flags().StringVar(&options.tokenPath, "token-file", "",
 		"the `file` with the bearer token, created if absent (default: ADDRESS.proxy-token beside the wallet file)")
+	options.webhook.addFlags(command)
 	addDurationFlag(command, &options.timeout, "timeout", defaultWalletTimeout, "how long a request waits for the network")
 	return command
 }
@@ -96,14 +98,11 @@ func (o *proxyOptions) runProxy(command *cobra.Command) error {
 	if signer, isAgent := wallet.signer.(*sshagent.Signer); isAgent {
 		config.CheckKey = signer.CheckKey
 	}
-	if o.requestLogPath != "" {
-		file, err := os.OpenFile(o.requestLogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-		if err != nil {
-			return fmt.Errorf("--request-log: %w", err)
-		}
-		defer file.Close()
-		config.RequestLog = slog.New(slog.NewJSONHandler(node.NewLogWriter(file, config.Metrics), nil))
+	closeLog, err := o.openRequestLog(&config)
+	if err != nil {
+		return err
 	}
+	defer closeLog()
 	if o.wallet.delegation == "" {
 		if _, err := importProxyKeys(command, wallet); err != nil {
 			return err
@@ -115,6 +114,11 @@ func (o *proxyOptions) runProxy(command *cobra.Command) error {
 		return err
 	}
 	defer listener.Close()
+	stopWebhooks, err := o.webhook.startDelivery(command, wallet, config.Metrics)
+	if err != nil {
+		return err
+	}
+	defer stopWebhooks()
 	result := map[string]any{"url": url, "address": wallet.account.GetAddress(), "token_file": tokenPath}
 	err = printResult(command, result, "Serving %s at %s. Try:\n\n  curl -H \"Authorization: Bearer $(cat %q)\" %[2]s/v1/balance",
 		wallet.account.GetAddress(), url, tokenPath)
@@ -122,6 +126,19 @@ func (o *proxyOptions) runProxy(command *cobra.Command) error {
 		return err
 	}
 	return serveUntilDone(command.Context(), listener, proxy.NewHandler(config))
+}
+
+// openRequestLog sets config.RequestLog if --request-log is given.
+func (o *proxyOptions) openRequestLog(config *proxy.Config) (closeLog func(), _ error) {
+	if o.requestLogPath == "" {
+		return func() {}, nil
+	}
+	file, err := os.OpenFile(o.requestLogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("--request-log: %w", err)
+	}
+	config.RequestLog = slog.New(slog.NewJSONHandler(node.NewLogWriter(file, config.Metrics), nil))
+	return func() { _ = file.Close() }, nil
 }
 
 // loadTokens sets the tokens of config, and returns the path of the one that can spend.
@@ -199,21 +216,28 @@ type tlsListener struct {
 	config *tls.Config
 }
 
-// loadOrCreateToken lets a group read the file, so that a service under another user can share it.
-func loadOrCreateToken(path string) (string, error) {
+// loadOrCreateSecret lets a group read the file, so that a service under another user can share it.
+func loadOrCreateSecret(path, newSecret string) (string, error) {
 	err := atomicfile.CheckPrivate(path, 0o640)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = atomicfile.Create(path, []byte(rand.Text()+"\n"), 0o600)
+		err = atomicfile.Create(path, []byte(newSecret+"\n"), 0o600)
 	}
 	if err != nil && !errors.Is(err, fs.ErrExist) { // Another proxy may have just created it.
-		return "", fmt.Errorf("token file (see --token-file): %w", err)
+		return "", err
 	}
 	content, err := readTextFile(path, maxProxyTokenBytes)
-	token := strings.TrimSpace(content)
-	if err == nil && len(token) < minProxyTokenBytes {
-		err = fmt.Errorf("the token in %s has %d bytes, expected at least %d", path, len(token), minProxyTokenBytes)
+	return strings.TrimSpace(content), err
+}
+
+func loadOrCreateToken(path string) (string, error) {
+	token, err := loadOrCreateSecret(path, rand.Text())
+	if err != nil {
+		return "", fmt.Errorf("token file (see --token-file): %w", err)
 	}
-	return token, err
+	if len(token) < minProxyTokenBytes {
+		return "", fmt.Errorf("the token in %s has %d bytes, expected at least %d", path, len(token), minProxyTokenBytes)
+	}
+	return token, nil
 }
 
 // serveUntilDone cancels the requests in progress when ctx ends, and waits for their responses.

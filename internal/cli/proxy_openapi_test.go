@@ -46,7 +46,7 @@ func (d *validatingDoer) Do(request *http.Request) (*http.Response, error) {
 	delete(d.unusedOperations, route.Operation.OperationID)
 	options := &openapi3filter.Options{
 		AuthenticationFunc:  openapi3filter.NoopAuthenticationFunc,
-		ExcludeResponseBody: route.Path == "/v1/feed", // It never ends.
+		ExcludeResponseBody: route.Path == "/v1/feed" || route.Path == "/v1/requests/{link}/qr", // One never ends, and one is no text.
 	}
 	input := &openapi3filter.RequestValidationInput{Request: request, PathParams: parameters, Route: route, Options: options}
 	require.NoError(d.t, openapi3filter.ValidateRequest(request.Context(), input))
@@ -106,6 +106,27 @@ func TestGeneratedClientPaysAndReadsStatement(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, feed.Body.Close())
 	require.Equal(t, 200, feed.StatusCode)
+
+	payeeProxy := user.startProxy("--wallet", "payee.key")
+	useAccount := func(proxy *runningProxy) {
+		doer.token, generated.ClientInterface.(*proxyclient.Client).Server = proxy.token, proxy.URL+"/"
+	}
+	useAccount(payeeProxy)
+	request, err := generated.CreatePaymentRequestWithResponse(ctx, proxyclient.RequestTerms{Amount: "9", Reference: new("order")})
+	requireStatus(200)(request, err)
+	requireStatus(200)(generated.GetPaymentRequestImageWithResponse(ctx, request.JSON200.Link))
+	useAccount(proxy)
+	requireStatus(200)(generated.PayRequestWithResponse(ctx, request.JSON200.Link, proxyclient.RequestConsent{Amount: "9"}))
+	proof, err := generated.ExportProofWithResponse(ctx, *paid.JSON200.Id)
+	requireStatus(200)(proof, err)
+	useAccount(payeeProxy)
+	requireStatus(200)(generated.GetPaymentRequestWithResponse(ctx, request.JSON200.Link,
+		&proxyclient.GetPaymentRequestParams{Wait: new(true)}))
+	requireStatus(200)(generated.CreateRefundWithResponse(ctx, *paid.JSON200.Id, proxyclient.Refund{RefundId: "1", Amount: new("5")}))
+	requireStatus(200)(generated.ListRefundsWithResponse(ctx, *paid.JSON200.Id))
+	requireStatus(200)(generated.VerifyProofWithResponse(ctx, *proof.JSON200))
+	proof.JSON200.Payment.Amount = "26"
+	requireStatus(400)(generated.VerifyProofWithResponse(ctx, *proof.JSON200))
 	doer.token = "wrong"
 	requireStatus(401)(generated.GetBalanceWithResponse(ctx))
 	require.Empty(t, doer.unusedOperations)

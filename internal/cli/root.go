@@ -31,7 +31,7 @@ func NewRootCommand() *cobra.Command {
 	root.Example = "  nalora devnet    # starts a local network, and prints the commands to try next"
 	root.PersistentFlags().Bool(jsonFlag, false, "print results and errors as JSON")
 	addHelpSection(root, "Commands for accounts:", newWalletCommand(), newPayCommand(), newOrderCommand(),
-		newStatementCommand(), newProxyCommand(), newStatusCommand())
+		newStatementCommand(), newProofCommand(), newProxyCommand(), newStatusCommand())
 	addHelpSection(root, "Commands for operators:",
 		newGenesisCommand(), NewNodeCommand(), NewGatewayCommand(), newValidatorCommand(), newUnionCommand(), newAuditCommand())
 	return root

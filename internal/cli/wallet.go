@@ -173,6 +173,8 @@ func newWalletCommand() *cobra.Command {
 		newWalletNewCommand(flags), newWalletAddressCommand(flags), newWalletRotateCommand(flags),
 		newWalletBackupCommand(flags), newWalletRestoreCommand(flags), newWalletEncryptCommand(flags), newWalletAgentCommand(flags),
 		newWalletBalanceCommand(flags), newWalletSendCommand(flags), newWalletStatusCommand(flags), newWalletFundCommand(flags),
+		newWalletRequestCommand(flags), newWalletRequestStatusCommand(flags), newWalletPayRequestCommand(flags),
+		newWalletRefundCommand(flags), newWalletRefundsCommand(flags),
 		newWalletCancelCommand(flags), newWalletUpgradeCommand(flags), newWalletSignCommand(flags),
 		newWalletTokenCommand(flags), newWalletDelegateCommand(flags), newWalletHashKeyCommand(flags))
 	command.Long = command.Short +

@@ -17,6 +17,27 @@ import (
 	"github.com/oapi-codegen/runtime"
 )
 
+// Defines values for PaymentRequestState.
+const (
+	Expired PaymentRequestState = "expired"
+	Open    PaymentRequestState = "open"
+	Paid    PaymentRequestState = "paid"
+)
+
+// Valid indicates whether the value is a known member of the PaymentRequestState enum.
+func (e PaymentRequestState) Valid() bool {
+	switch e {
+	case Expired:
+		return true
+	case Open:
+		return true
+	case Paid:
+		return true
+	default:
+		return false
+	}
+}
+
 // Defines values for ResultStatus.
 const (
 	Debited     ResultStatus = "debited"
@@ -126,6 +147,54 @@ type Payment struct {
 // PaymentKey At most 255 bytes of UTF-8 that name a payment.
 type PaymentKey = string
 
+// PaymentRequest defines model for PaymentRequest.
+type PaymentRequest struct {
+	// Amount Whole minor units.
+	Amount    Amount    `json:"amount"`
+	ExpiresAt time.Time `json:"expires_at"`
+
+	// Link A nalora: link.
+	Link RequestLink `json:"link"`
+
+	// OtherPayments Credits that name the request with another amount, or after it was paid.
+	OtherPayments *[]Entry `json:"other_payments,omitempty"`
+	Payee         Address  `json:"payee"`
+	Payment       *Entry   `json:"payment,omitempty"`
+
+	// PaymentReference The reference of the entry that pays it.
+	PaymentReference string  `json:"payment_reference"`
+	Reference        *string `json:"reference,omitempty"`
+	RequestId        string  `json:"request_id"`
+
+	// SignerVerified The first key of the payee's address has signed it.
+	SignerVerified bool                `json:"signer_verified"`
+	State          PaymentRequestState `json:"state"`
+}
+
+// PaymentRequestState defines model for PaymentRequest.State.
+type PaymentRequestState string
+
+// Proof defines model for Proof.
+type Proof struct {
+	Payment ProvedPayment `json:"payment"`
+	Proof   []byte        `json:"proof"`
+}
+
+// ProvedPayment defines model for ProvedPayment.
+type ProvedPayment struct {
+	// Amount Whole minor units.
+	Amount       Amount  `json:"amount"`
+	Id           Hash    `json:"id"`
+	Network      string  `json:"network"`
+	Recipient    Address `json:"recipient"`
+	Reference    *string `json:"reference,omitempty"`
+	ReferenceHex *string `json:"reference_hex,omitempty"`
+	Sender       Address `json:"sender"`
+
+	// Time When the recipient was credited.
+	Time time.Time `json:"time"`
+}
+
 // PublicKey defines model for PublicKey.
 type PublicKey = string
 
@@ -139,6 +208,63 @@ type Quorum struct {
 	Keys         []PublicKey `json:"keys"`
 	OperatingKey *PublicKey  `json:"operating_key,omitempty"`
 	Threshold    Count       `json:"threshold"`
+}
+
+// Refund Without an amount, it refunds all that remains.
+type Refund struct {
+	// Amount Whole minor units.
+	Amount *Amount `json:"amount,omitempty"`
+
+	// MaxFee Whole minor units.
+	MaxFee *Amount `json:"max_fee,omitempty"`
+
+	// RefundId Names a refund among those of its original. The payer sees it.
+	RefundId RefundID `json:"refund_id"`
+}
+
+// RefundHistory defines model for RefundHistory.
+type RefundHistory struct {
+	// Amount Whole minor units.
+	Amount     Amount  `json:"amount"`
+	OriginalId Hash    `json:"original_id"`
+	Payer      Address `json:"payer"`
+
+	// Refundable Whole minor units.
+	Refundable Amount `json:"refundable"`
+
+	// Refunded Whole minor units.
+	Refunded Amount   `json:"refunded"`
+	Refunds  []Result `json:"refunds"`
+}
+
+// RefundID Names a refund among those of its original. The payer sees it.
+type RefundID = string
+
+// RequestConsent The request is paid only if it has this amount, and this payee if one is given.
+type RequestConsent struct {
+	AcceptUnverifiedSigner *bool `json:"accept_unverified_signer,omitempty"`
+
+	// Amount Whole minor units.
+	Amount Amount `json:"amount"`
+
+	// MaxFee Whole minor units.
+	MaxFee *Amount  `json:"max_fee,omitempty"`
+	Payee  *Address `json:"payee,omitempty"`
+}
+
+// RequestLink A nalora: link.
+type RequestLink = string
+
+// RequestTerms defines model for RequestTerms.
+type RequestTerms struct {
+	// Amount Whole minor units.
+	Amount Amount `json:"amount"`
+
+	// Reference At most 39 bytes of UTF-8.
+	Reference *string `json:"reference,omitempty"`
+
+	// ValidForSeconds By default an hour.
+	ValidForSeconds *int64 `json:"valid_for_seconds,omitempty"`
 }
 
 // Result defines model for Result.
@@ -155,16 +281,23 @@ type Result struct {
 	// Key At most 255 bytes of UTF-8 that name a payment.
 	Key            *PaymentKey `json:"key,omitempty"`
 	Nonce          *Count      `json:"nonce,omitempty"`
+	OriginalId     *Hash       `json:"original_id,omitempty"`
 	PaymentKeyHash *string     `json:"payment_key_hash,omitempty"`
 	Reason         *string     `json:"reason,omitempty"`
 	Recipient      *Address    `json:"recipient,omitempty"`
 	Reference      *string     `json:"reference,omitempty"`
 
 	// ReferenceHex Replaces a reference that is not UTF-8.
-	ReferenceHex *string      `json:"reference_hex,omitempty"`
-	Sender       *Address     `json:"sender,omitempty"`
-	Status       ResultStatus `json:"status"`
-	Time         *time.Time   `json:"time,omitempty"`
+	ReferenceHex *string `json:"reference_hex,omitempty"`
+
+	// RefundId Names a refund among those of its original. The payer sees it.
+	RefundId *RefundID `json:"refund_id,omitempty"`
+
+	// Refundable Whole minor units.
+	Refundable *Amount      `json:"refundable,omitempty"`
+	Sender     *Address     `json:"sender,omitempty"`
+	Status     ResultStatus `json:"status"`
+	Time       *time.Time   `json:"time,omitempty"`
 }
 
 // ResultStatus defines model for Result.Status.
@@ -212,6 +345,9 @@ type Tariff struct {
 // Key At most 255 bytes of UTF-8 that name a payment.
 type Key = PaymentKey
 
+// Link A nalora: link.
+type Link = RequestLink
+
 // Nonce defines model for Nonce.
 type Nonce = int64
 
@@ -223,6 +359,9 @@ type FinalResult = Result
 
 // PendingResult defines model for PendingResult.
 type PendingResult = Result
+
+// RequestStatus defines model for RequestStatus.
+type RequestStatus = PaymentRequest
 
 // FollowFeedParams defines parameters for FollowFeed.
 type FollowFeedParams struct {
@@ -236,6 +375,12 @@ type FollowFeedParams struct {
 // CreatePaymentParams defines parameters for CreatePayment.
 type CreatePaymentParams struct {
 	IdempotencyKey PaymentKey `json:"Idempotency-Key"`
+}
+
+// GetPaymentRequestParams defines parameters for GetPaymentRequest.
+type GetPaymentRequestParams struct {
+	// Wait Delays the state open until the proxy's timeout.
+	Wait *bool `form:"wait,omitempty" json:"wait,omitempty"`
 }
 
 // GetStatementParams defines parameters for GetStatement.
@@ -252,6 +397,18 @@ type GetStatementParams struct {
 
 // CreatePaymentJSONRequestBody defines body for CreatePayment for application/json ContentType.
 type CreatePaymentJSONRequestBody = Payment
+
+// CreateRefundJSONRequestBody defines body for CreateRefund for application/json ContentType.
+type CreateRefundJSONRequestBody = Refund
+
+// VerifyProofJSONRequestBody defines body for VerifyProof for application/json ContentType.
+type VerifyProofJSONRequestBody = Proof
+
+// CreatePaymentRequestJSONRequestBody defines body for CreatePaymentRequest for application/json ContentType.
+type CreatePaymentRequestJSONRequestBody = RequestTerms
+
+// PayRequestJSONRequestBody defines body for PayRequest for application/json ContentType.
+type PayRequestJSONRequestBody = RequestConsent
 
 // SubmitTransactionJSONRequestBody defines body for SubmitTransaction for application/json ContentType.
 type SubmitTransactionJSONRequestBody = SignedTransaction
@@ -378,6 +535,76 @@ type ClientInterface interface {
 
 	// GetPaymentByID performs a GET /v1/payments/{id} (the `GetPaymentByID` operationId) request.
 	GetPaymentByID(ctx context.Context, id Hash, reqEditors ...RequestEditorFn) (*http.Response, error)
+
+	// ExportProof performs a GET /v1/payments/{id}/proof (the `ExportProof` operationId) request.
+	ExportProof(ctx context.Context, id Hash, reqEditors ...RequestEditorFn) (*http.Response, error)
+
+	// ListRefunds performs a GET /v1/payments/{id}/refunds (the `ListRefunds` operationId) request.
+	ListRefunds(ctx context.Context, id Hash, reqEditors ...RequestEditorFn) (*http.Response, error)
+
+	// CreateRefundWithBody Refunds a payment to this account at most once per refund_id, and never by more than its amount in total.
+	//
+	// Takes any type of body and a specified content type.
+	//
+	// Corresponds with POST /v1/payments/{id}/refunds (the `CreateRefund` operationId).
+	CreateRefundWithBody(ctx context.Context, id Hash, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*http.Response, error)
+
+	// CreateRefund Refunds a payment to this account at most once per refund_id, and never by more than its amount in total.
+	//
+	// Takes a body of the `application/json` content type.
+	//
+	// Corresponds with POST /v1/payments/{id}/refunds (the `CreateRefund` operationId).
+	CreateRefund(ctx context.Context, id Hash, body CreateRefundJSONRequestBody, reqEditors ...RequestEditorFn) (*http.Response, error)
+
+	// VerifyProofWithBody Verifies the proof of a payment between any two accounts. A read token permits it.
+	//
+	// Takes any type of body and a specified content type.
+	//
+	// Corresponds with POST /v1/proofs/verify (the `VerifyProof` operationId).
+	VerifyProofWithBody(ctx context.Context, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*http.Response, error)
+
+	// VerifyProof Verifies the proof of a payment between any two accounts. A read token permits it.
+	//
+	// Takes a body of the `application/json` content type.
+	//
+	// Corresponds with POST /v1/proofs/verify (the `VerifyProof` operationId).
+	VerifyProof(ctx context.Context, body VerifyProofJSONRequestBody, reqEditors ...RequestEditorFn) (*http.Response, error)
+
+	// CreatePaymentRequestWithBody Signs a new request for a payment to this account. Nothing is stored, so keep its link.
+	//
+	// Takes any type of body and a specified content type.
+	//
+	// Corresponds with POST /v1/requests (the `CreatePaymentRequest` operationId).
+	CreatePaymentRequestWithBody(ctx context.Context, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*http.Response, error)
+
+	// CreatePaymentRequest Signs a new request for a payment to this account. Nothing is stored, so keep its link.
+	//
+	// Takes a body of the `application/json` content type.
+	//
+	// Corresponds with POST /v1/requests (the `CreatePaymentRequest` operationId).
+	CreatePaymentRequest(ctx context.Context, body CreatePaymentRequestJSONRequestBody, reqEditors ...RequestEditorFn) (*http.Response, error)
+
+	// GetPaymentRequest Returns the terms, and whether the request is paid. A payer sees only its own payment.
+	//
+	// Corresponds with GET /v1/requests/{link} (the `GetPaymentRequest` operationId).
+	GetPaymentRequest(ctx context.Context, link Link, params *GetPaymentRequestParams, reqEditors ...RequestEditorFn) (*http.Response, error)
+
+	// PayRequestWithBody Pays a request at most once from this account. After a rejection, the next call makes a new attempt.
+	//
+	// Takes any type of body and a specified content type.
+	//
+	// Corresponds with POST /v1/requests/{link}/pay (the `PayRequest` operationId).
+	PayRequestWithBody(ctx context.Context, link Link, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*http.Response, error)
+
+	// PayRequest Pays a request at most once from this account. After a rejection, the next call makes a new attempt.
+	//
+	// Takes a body of the `application/json` content type.
+	//
+	// Corresponds with POST /v1/requests/{link}/pay (the `PayRequest` operationId).
+	PayRequest(ctx context.Context, link Link, body PayRequestJSONRequestBody, reqEditors ...RequestEditorFn) (*http.Response, error)
+
+	// GetPaymentRequestImage performs a GET /v1/requests/{link}/qr (the `GetPaymentRequestImage` operationId) request.
+	GetPaymentRequestImage(ctx context.Context, link Link, reqEditors ...RequestEditorFn) (*http.Response, error)
 
 	// GetStatement performs a GET /v1/statement (the `GetStatement` operationId) request.
 	GetStatement(ctx context.Context, params *GetStatementParams, reqEditors ...RequestEditorFn) (*http.Response, error)
@@ -569,6 +796,196 @@ func (c *Client) CreatePayment(ctx context.Context, params *CreatePaymentParams,
 // GetPaymentByID performs a GET /v1/payments/{id} (the `GetPaymentByID` operationId) request.
 func (c *Client) GetPaymentByID(ctx context.Context, id Hash, reqEditors ...RequestEditorFn) (*http.Response, error) {
 	req, err := NewGetPaymentByIDRequest(c.Server, id)
+	if err != nil {
+		return nil, err
+	}
+	req = req.WithContext(ctx)
+	if err := c.applyEditors(ctx, req, reqEditors); err != nil {
+		return nil, err
+	}
+	return c.Client.Do(req)
+}
+
+// ExportProof performs a GET /v1/payments/{id}/proof (the `ExportProof` operationId) request.
+func (c *Client) ExportProof(ctx context.Context, id Hash, reqEditors ...RequestEditorFn) (*http.Response, error) {
+	req, err := NewExportProofRequest(c.Server, id)
+	if err != nil {
+		return nil, err
+	}
+	req = req.WithContext(ctx)
+	if err := c.applyEditors(ctx, req, reqEditors); err != nil {
+		return nil, err
+	}
+	return c.Client.Do(req)
+}
+
+// ListRefunds performs a GET /v1/payments/{id}/refunds (the `ListRefunds` operationId) request.
+func (c *Client) ListRefunds(ctx context.Context, id Hash, reqEditors ...RequestEditorFn) (*http.Response, error) {
+	req, err := NewListRefundsRequest(c.Server, id)
+	if err != nil {
+		return nil, err
+	}
+	req = req.WithContext(ctx)
+	if err := c.applyEditors(ctx, req, reqEditors); err != nil {
+		return nil, err
+	}
+	return c.Client.Do(req)
+}
+
+// CreateRefundWithBody Refunds a payment to this account at most once per refund_id, and never by more than its amount in total.
+//
+// Takes any type of body and a specified content type.
+//
+// Corresponds with POST /v1/payments/{id}/refunds (the `CreateRefund` operationId).
+func (c *Client) CreateRefundWithBody(ctx context.Context, id Hash, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*http.Response, error) {
+	req, err := NewCreateRefundRequestWithBody(c.Server, id, contentType, body)
+	if err != nil {
+		return nil, err
+	}
+	req = req.WithContext(ctx)
+	if err := c.applyEditors(ctx, req, reqEditors); err != nil {
+		return nil, err
+	}
+	return c.Client.Do(req)
+}
+
+// CreateRefund Refunds a payment to this account at most once per refund_id, and never by more than its amount in total.
+//
+// Takes a body of the `application/json` content type.
+//
+// Corresponds with POST /v1/payments/{id}/refunds (the `CreateRefund` operationId).
+func (c *Client) CreateRefund(ctx context.Context, id Hash, body CreateRefundJSONRequestBody, reqEditors ...RequestEditorFn) (*http.Response, error) {
+	req, err := NewCreateRefundRequest(c.Server, id, body)
+	if err != nil {
+		return nil, err
+	}
+	req = req.WithContext(ctx)
+	if err := c.applyEditors(ctx, req, reqEditors); err != nil {
+		return nil, err
+	}
+	return c.Client.Do(req)
+}
+
+// VerifyProofWithBody Verifies the proof of a payment between any two accounts. A read token permits it.
+//
+// Takes any type of body and a specified content type.
+//
+// Corresponds with POST /v1/proofs/verify (the `VerifyProof` operationId).
+func (c *Client) VerifyProofWithBody(ctx context.Context, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*http.Response, error) {
+	req, err := NewVerifyProofRequestWithBody(c.Server, contentType, body)
+	if err != nil {
+		return nil, err
+	}
+	req = req.WithContext(ctx)
+	if err := c.applyEditors(ctx, req, reqEditors); err != nil {
+		return nil, err
+	}
+	return c.Client.Do(req)
+}
+
+// VerifyProof Verifies the proof of a payment between any two accounts. A read token permits it.
+//
+// Takes a body of the `application/json` content type.
+//
+// Corresponds with POST /v1/proofs/verify (the `VerifyProof` operationId).
+func (c *Client) VerifyProof(ctx context.Context, body VerifyProofJSONRequestBody, reqEditors ...RequestEditorFn) (*http.Response, error) {
+	req, err := NewVerifyProofRequest(c.Server, body)
+	if err != nil {
+		return nil, err
+	}
+	req = req.WithContext(ctx)
+	if err := c.applyEditors(ctx, req, reqEditors); err != nil {
+		return nil, err
+	}
+	return c.Client.Do(req)
+}
+
+// CreatePaymentRequestWithBody Signs a new request for a payment to this account. Nothing is stored, so keep its link.
+//
+// Takes any type of body and a specified content type.
+//
+// Corresponds with POST /v1/requests (the `CreatePaymentRequest` operationId).
+func (c *Client) CreatePaymentRequestWithBody(ctx context.Context, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*http.Response, error) {
+	req, err := NewCreatePaymentRequestRequestWithBody(c.Server, contentType, body)
+	if err != nil {
+		return nil, err
+	}
+	req = req.WithContext(ctx)
+	if err := c.applyEditors(ctx, req, reqEditors); err != nil {
+		return nil, err
+	}
+	return c.Client.Do(req)
+}
+
+// CreatePaymentRequest Signs a new request for a payment to this account. Nothing is stored, so keep its link.
+//
+// Takes a body of the `application/json` content type.
+//
+// Corresponds with POST /v1/requests (the `CreatePaymentRequest` operationId).
+func (c *Client) CreatePaymentRequest(ctx context.Context, body CreatePaymentRequestJSONRequestBody, reqEditors ...RequestEditorFn) (*http.Response, error) {
+	req, err := NewCreatePaymentRequestRequest(c.Server, body)
+	if err != nil {
+		return nil, err
+	}
+	req = req.WithContext(ctx)
+	if err := c.applyEditors(ctx, req, reqEditors); err != nil {
+		return nil, err
+	}
+	return c.Client.Do(req)
+}
+
+// GetPaymentRequest Returns the terms, and whether the request is paid. A payer sees only its own payment.
+//
+// Corresponds with GET /v1/requests/{link} (the `GetPaymentRequest` operationId).
+func (c *Client) GetPaymentRequest(ctx context.Context, link Link, params *GetPaymentRequestParams, reqEditors ...RequestEditorFn) (*http.Response, error) {
+	req, err := NewGetPaymentRequestRequest(c.Server, link, params)
+	if err != nil {
+		return nil, err
+	}
+	req = req.WithContext(ctx)
+	if err := c.applyEditors(ctx, req, reqEditors); err != nil {
+		return nil, err
+	}
+	return c.Client.Do(req)
+}
+
+// PayRequestWithBody Pays a request at most once from this account. After a rejection, the next call makes a new attempt.
+//
+// Takes any type of body and a specified content type.
+//
+// Corresponds with POST /v1/requests/{link}/pay (the `PayRequest` operationId).
+func (c *Client) PayRequestWithBody(ctx context.Context, link Link, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*http.Response, error) {
+	req, err := NewPayRequestRequestWithBody(c.Server, link, contentType, body)
+	if err != nil {
+		return nil, err
+	}
+	req = req.WithContext(ctx)
+	if err := c.applyEditors(ctx, req, reqEditors); err != nil {
+		return nil, err
+	}
+	return c.Client.Do(req)
+}
+
+// PayRequest Pays a request at most once from this account. After a rejection, the next call makes a new attempt.
+//
+// Takes a body of the `application/json` content type.
+//
+// Corresponds with POST /v1/requests/{link}/pay (the `PayRequest` operationId).
+func (c *Client) PayRequest(ctx context.Context, link Link, body PayRequestJSONRequestBody, reqEditors ...RequestEditorFn) (*http.Response, error) {
+	req, err := NewPayRequestRequest(c.Server, link, body)
+	if err != nil {
+		return nil, err
+	}
+	req = req.WithContext(ctx)
+	if err := c.applyEditors(ctx, req, reqEditors); err != nil {
+		return nil, err
+	}
+	return c.Client.Do(req)
+}
+
+// GetPaymentRequestImage performs a GET /v1/requests/{link}/qr (the `GetPaymentRequestImage` operationId) request.
+func (c *Client) GetPaymentRequestImage(ctx context.Context, link Link, reqEditors ...RequestEditorFn) (*http.Response, error) {
+	req, err := NewGetPaymentRequestImageRequest(c.Server, link)
 	if err != nil {
 		return nil, err
 	}
@@ -1063,6 +1480,343 @@ func NewGetPaymentByIDRequest(server string, id Hash) (*http.Request, error) {
 	return req, nil
 }
 
+// NewExportProofRequest constructs an http.Request for the ExportProof method
+func NewExportProofRequest(server string, id Hash) (*http.Request, error) {
+	var err error
+
+	var pathParam0 string
+
+	pathParam0, err = runtime.StyleParamWithOptions("simple", false, "id", id, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationPath, Type: "string", Format: ""})
+	if err != nil {
+		return nil, err
+	}
+
+	serverURL, err := url.Parse(server)
+	if err != nil {
+		return nil, err
+	}
+
+	operationPath := "/v1/payments/" + pathParam0 + "/proof"
+	if operationPath[0] == '/' {
+		operationPath = "." + operationPath
+	}
+
+	queryURL, err := serverURL.Parse(operationPath)
+	if err != nil {
+		return nil, err
+	}
+
+	req, err := http.NewRequest(http.MethodGet, queryURL.String(), nil)
+	if err != nil {
+		return nil, err
+	}
+
+	return req, nil
+}
+
+// NewListRefundsRequest constructs an http.Request for the ListRefunds method
+func NewListRefundsRequest(server string, id Hash) (*http.Request, error) {
+	var err error
+
+	var pathParam0 string
+
+	pathParam0, err = runtime.StyleParamWithOptions("simple", false, "id", id, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationPath, Type: "string", Format: ""})
+	if err != nil {
+		return nil, err
+	}
+
+	serverURL, err := url.Parse(server)
+	if err != nil {
+		return nil, err
+	}
+
+	operationPath := "/v1/payments/" + pathParam0 + "/refunds"
+	if operationPath[0] == '/' {
+		operationPath = "." + operationPath
+	}
+
+	queryURL, err := serverURL.Parse(operationPath)
+	if err != nil {
+		return nil, err
+	}
+
+	req, err := http.NewRequest(http.MethodGet, queryURL.String(), nil)
+	if err != nil {
+		return nil, err
+	}
+
+	return req, nil
+}
+
+// NewCreateRefundRequest calls the generic CreateRefund builder with application/json body
+func NewCreateRefundRequest(server string, id Hash, body CreateRefundJSONRequestBody) (*http.Request, error) {
+	var bodyReader io.Reader
+	buf, err := runtime.JSONMarshal(body)
+	if err != nil {
+		return nil, err
+	}
+	bodyReader = bytes.NewReader(buf)
+	return NewCreateRefundRequestWithBody(server, id, "application/json", bodyReader)
+}
+
+// NewCreateRefundRequestWithBody constructs an http.Request for the CreateRefund method, with any body, and a specified content type
+func NewCreateRefundRequestWithBody(server string, id Hash, contentType string, body io.Reader) (*http.Request, error) {
+	var err error
+
+	var pathParam0 string
+
+	pathParam0, err = runtime.StyleParamWithOptions("simple", false, "id", id, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationPath, Type: "string", Format: ""})
+	if err != nil {
+		return nil, err
+	}
+
+	serverURL, err := url.Parse(server)
+	if err != nil {
+		return nil, err
+	}
+
+	operationPath := "/v1/payments/" + pathParam0 + "/refunds"
+	if operationPath[0] == '/' {
+		operationPath = "." + operationPath
+	}
+
+	queryURL, err := serverURL.Parse(operationPath)
+	if err != nil {
+		return nil, err
+	}
+
+	req, err := http.NewRequest(http.MethodPost, queryURL.String(), body)
+	if err != nil {
+		return nil, err
+	}
+
+	req.Header.Add("Content-Type", contentType)
+
+	return req, nil
+}
+
+// NewVerifyProofRequest calls the generic VerifyProof builder with application/json body
+func NewVerifyProofRequest(server string, body VerifyProofJSONRequestBody) (*http.Request, error) {
+	var bodyReader io.Reader
+	buf, err := runtime.JSONMarshal(body)
+	if err != nil {
+		return nil, err
+	}
+	bodyReader = bytes.NewReader(buf)
+	return NewVerifyProofRequestWithBody(server, "application/json", bodyReader)
+}
+
+// NewVerifyProofRequestWithBody constructs an http.Request for the VerifyProof method, with any body, and a specified content type
+func NewVerifyProofRequestWithBody(server string, contentType string, body io.Reader) (*http.Request, error) {
+	var err error
+
+	serverURL, err := url.Parse(server)
+	if err != nil {
+		return nil, err
+	}
+
+	operationPath := "/v1/proofs/verify"
+	if operationPath[0] == '/' {
+		operationPath = "." + operationPath
+	}
+
+	queryURL, err := serverURL.Parse(operationPath)
+	if err != nil {
+		return nil, err
+	}
+
+	req, err := http.NewRequest(http.MethodPost, queryURL.String(), body)
+	if err != nil {
+		return nil, err
+	}
+
+	req.Header.Add("Content-Type", contentType)
+
+	return req, nil
+}
+
+// NewCreatePaymentRequestRequest calls the generic CreatePaymentRequest builder with application/json body
+func NewCreatePaymentRequestRequest(server string, body CreatePaymentRequestJSONRequestBody) (*http.Request, error) {
+	var bodyReader io.Reader
+	buf, err := runtime.JSONMarshal(body)
+	if err != nil {
+		return nil, err
+	}
+	bodyReader = bytes.NewReader(buf)
+	return NewCreatePaymentRequestRequestWithBody(server, "application/json", bodyReader)
+}
+
+// NewCreatePaymentRequestRequestWithBody constructs an http.Request for the CreatePaymentRequest method, with any body, and a specified content type
+func NewCreatePaymentRequestRequestWithBody(server string, contentType string, body io.Reader) (*http.Request, error) {
+	var err error
+
+	serverURL, err := url.Parse(server)
+	if err != nil {
+		return nil, err
+	}
+
+	operationPath := "/v1/requests"
+	if operationPath[0] == '/' {
+		operationPath = "." + operationPath
+	}
+
+	queryURL, err := serverURL.Parse(operationPath)
+	if err != nil {
+		return nil, err
+	}
+
+	req, err := http.NewRequest(http.MethodPost, queryURL.String(), body)
+	if err != nil {
+		return nil, err
+	}
+
+	req.Header.Add("Content-Type", contentType)
+
+	return req, nil
+}
+
+// NewGetPaymentRequestRequest constructs an http.Request for the GetPaymentRequest method
+func NewGetPaymentRequestRequest(server string, link Link, params *GetPaymentRequestParams) (*http.Request, error) {
+	var err error
+
+	var pathParam0 string
+
+	pathParam0, err = runtime.StyleParamWithOptions("simple", false, "link", link, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationPath, Type: "string", Format: ""})
+	if err != nil {
+		return nil, err
+	}
+
+	serverURL, err := url.Parse(server)
+	if err != nil {
+		return nil, err
+	}
+
+	operationPath := "/v1/requests/" + pathParam0
+	if operationPath[0] == '/' {
+		operationPath = "." + operationPath
+	}
+
+	queryURL, err := serverURL.Parse(operationPath)
+	if err != nil {
+		return nil, err
+	}
+
+	if params != nil {
+		// queryValues collects non-styled parameters (passthrough, JSON)
+		// that are safe to round-trip through url.Values.Encode().
+		queryValues := queryURL.Query()
+		// rawQueryFragments collects pre-encoded query fragments from
+		// styled parameters, preserving literal commas as delimiters
+		// per the OpenAPI spec (e.g. "color=blue,black,brown").
+		var rawQueryFragments []string
+
+		if params.Wait != nil {
+
+			if queryFrag, err := runtime.StyleParamWithOptions("form", true, "wait", *params.Wait, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationQuery, Type: "boolean", Format: ""}); err != nil {
+				return nil, err
+			} else {
+				for _, qp := range strings.Split(queryFrag, "&") {
+					rawQueryFragments = append(rawQueryFragments, qp)
+				}
+			}
+
+		}
+
+		if encoded := queryValues.Encode(); encoded != "" {
+			rawQueryFragments = append(rawQueryFragments, encoded)
+		}
+		queryURL.RawQuery = strings.Join(rawQueryFragments, "&")
+	}
+
+	req, err := http.NewRequest(http.MethodGet, queryURL.String(), nil)
+	if err != nil {
+		return nil, err
+	}
+
+	return req, nil
+}
+
+// NewPayRequestRequest calls the generic PayRequest builder with application/json body
+func NewPayRequestRequest(server string, link Link, body PayRequestJSONRequestBody) (*http.Request, error) {
+	var bodyReader io.Reader
+	buf, err := runtime.JSONMarshal(body)
+	if err != nil {
+		return nil, err
+	}
+	bodyReader = bytes.NewReader(buf)
+	return NewPayRequestRequestWithBody(server, link, "application/json", bodyReader)
+}
+
+// NewPayRequestRequestWithBody constructs an http.Request for the PayRequest method, with any body, and a specified content type
+func NewPayRequestRequestWithBody(server string, link Link, contentType string, body io.Reader) (*http.Request, error) {
+	var err error
+
+	var pathParam0 string
+
+	pathParam0, err = runtime.StyleParamWithOptions("simple", false, "link", link, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationPath, Type: "string", Format: ""})
+	if err != nil {
+		return nil, err
+	}
+
+	serverURL, err := url.Parse(server)
+	if err != nil {
+		return nil, err
+	}
+
+	operationPath := "/v1/requests/" + pathParam0 + "/pay"
+	if operationPath[0] == '/' {
+		operationPath = "." + operationPath
+	}
+
+	queryURL, err := serverURL.Parse(operationPath)
+	if err != nil {
+		return nil, err
+	}
+
+	req, err := http.NewRequest(http.MethodPost, queryURL.String(), body)
+	if err != nil {
+		return nil, err
+	}
+
+	req.Header.Add("Content-Type", contentType)
+
+	return req, nil
+}
+
+// NewGetPaymentRequestImageRequest constructs an http.Request for the GetPaymentRequestImage method
+func NewGetPaymentRequestImageRequest(server string, link Link) (*http.Request, error) {
+	var err error
+
+	var pathParam0 string
+
+	pathParam0, err = runtime.StyleParamWithOptions("simple", false, "link", link, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationPath, Type: "string", Format: ""})
+	if err != nil {
+		return nil, err
+	}
+
+	serverURL, err := url.Parse(server)
+	if err != nil {
+		return nil, err
+	}
+
+	operationPath := "/v1/requests/" + pathParam0 + "/qr"
+	if operationPath[0] == '/' {
+		operationPath = "." + operationPath
+	}
+
+	queryURL, err := serverURL.Parse(operationPath)
+	if err != nil {
+		return nil, err
+	}
+
+	req, err := http.NewRequest(http.MethodGet, queryURL.String(), nil)
+	if err != nil {
+		return nil, err
+	}
+
+	return req, nil
+}
+
 // NewGetStatementRequest constructs an http.Request for the GetStatement method
 func NewGetStatementRequest(server string, params *GetStatementParams) (*http.Request, error) {
 	var err error
@@ -1322,6 +2076,84 @@ type ClientWithResponsesInterface interface {
 	//
 	// Returns a wrapper object for the known response body format(s).
 	GetPaymentByIDWithResponse(ctx context.Context, id Hash, reqEditors ...RequestEditorFn) (*GetPaymentByIDResponse, error)
+
+	// ExportProofWithResponse performs a GET /v1/payments/{id}/proof (the `ExportProof` operationId) request.
+	//
+	// Returns a wrapper object for the known response body format(s).
+	ExportProofWithResponse(ctx context.Context, id Hash, reqEditors ...RequestEditorFn) (*ExportProofResponse, error)
+
+	// ListRefundsWithResponse performs a GET /v1/payments/{id}/refunds (the `ListRefunds` operationId) request.
+	//
+	// Returns a wrapper object for the known response body format(s).
+	ListRefundsWithResponse(ctx context.Context, id Hash, reqEditors ...RequestEditorFn) (*ListRefundsResponse, error)
+
+	// CreateRefundWithBodyWithResponse Refunds a payment to this account at most once per refund_id, and never by more than its amount in total.
+	//
+	// Takes any type of body and a specified content type, and returns a wrapper object for the known response body format(s).
+	//
+	// Corresponds with POST /v1/payments/{id}/refunds (the `CreateRefund` operationId).
+	CreateRefundWithBodyWithResponse(ctx context.Context, id Hash, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*CreateRefundResponse, error)
+
+	// CreateRefundWithResponse Refunds a payment to this account at most once per refund_id, and never by more than its amount in total.
+	//
+	// Takes a body of the `application/json` content type, and returns a wrapper object for the known response body format(s).
+	//
+	// Corresponds with POST /v1/payments/{id}/refunds (the `CreateRefund` operationId).
+	CreateRefundWithResponse(ctx context.Context, id Hash, body CreateRefundJSONRequestBody, reqEditors ...RequestEditorFn) (*CreateRefundResponse, error)
+
+	// VerifyProofWithBodyWithResponse Verifies the proof of a payment between any two accounts. A read token permits it.
+	//
+	// Takes any type of body and a specified content type, and returns a wrapper object for the known response body format(s).
+	//
+	// Corresponds with POST /v1/proofs/verify (the `VerifyProof` operationId).
+	VerifyProofWithBodyWithResponse(ctx context.Context, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*VerifyProofResponse, error)
+
+	// VerifyProofWithResponse Verifies the proof of a payment between any two accounts. A read token permits it.
+	//
+	// Takes a body of the `application/json` content type, and returns a wrapper object for the known response body format(s).
+	//
+	// Corresponds with POST /v1/proofs/verify (the `VerifyProof` operationId).
+	VerifyProofWithResponse(ctx context.Context, body VerifyProofJSONRequestBody, reqEditors ...RequestEditorFn) (*VerifyProofResponse, error)
+
+	// CreatePaymentRequestWithBodyWithResponse Signs a new request for a payment to this account. Nothing is stored, so keep its link.
+	//
+	// Takes any type of body and a specified content type, and returns a wrapper object for the known response body format(s).
+	//
+	// Corresponds with POST /v1/requests (the `CreatePaymentRequest` operationId).
+	CreatePaymentRequestWithBodyWithResponse(ctx context.Context, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*CreatePaymentRequestResponse, error)
+
+	// CreatePaymentRequestWithResponse Signs a new request for a payment to this account. Nothing is stored, so keep its link.
+	//
+	// Takes a body of the `application/json` content type, and returns a wrapper object for the known response body format(s).
+	//
+	// Corresponds with POST /v1/requests (the `CreatePaymentRequest` operationId).
+	CreatePaymentRequestWithResponse(ctx context.Context, body CreatePaymentRequestJSONRequestBody, reqEditors ...RequestEditorFn) (*CreatePaymentRequestResponse, error)
+
+	// GetPaymentRequestWithResponse Returns the terms, and whether the request is paid. A payer sees only its own payment.
+	//
+	// Returns a wrapper object for the known response body format(s).
+	//
+	// Corresponds with GET /v1/requests/{link} (the `GetPaymentRequest` operationId).
+	GetPaymentRequestWithResponse(ctx context.Context, link Link, params *GetPaymentRequestParams, reqEditors ...RequestEditorFn) (*GetPaymentRequestResponse, error)
+
+	// PayRequestWithBodyWithResponse Pays a request at most once from this account. After a rejection, the next call makes a new attempt.
+	//
+	// Takes any type of body and a specified content type, and returns a wrapper object for the known response body format(s).
+	//
+	// Corresponds with POST /v1/requests/{link}/pay (the `PayRequest` operationId).
+	PayRequestWithBodyWithResponse(ctx context.Context, link Link, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*PayRequestResponse, error)
+
+	// PayRequestWithResponse Pays a request at most once from this account. After a rejection, the next call makes a new attempt.
+	//
+	// Takes a body of the `application/json` content type, and returns a wrapper object for the known response body format(s).
+	//
+	// Corresponds with POST /v1/requests/{link}/pay (the `PayRequest` operationId).
+	PayRequestWithResponse(ctx context.Context, link Link, body PayRequestJSONRequestBody, reqEditors ...RequestEditorFn) (*PayRequestResponse, error)
+
+	// GetPaymentRequestImageWithResponse performs a GET /v1/requests/{link}/qr (the `GetPaymentRequestImage` operationId) request.
+	//
+	// Returns a wrapper object for the known response body format(s).
+	GetPaymentRequestImageWithResponse(ctx context.Context, link Link, reqEditors ...RequestEditorFn) (*GetPaymentRequestImageResponse, error)
 
 	// GetStatementWithResponse performs a GET /v1/statement (the `GetStatement` operationId) request.
 	//
@@ -1952,6 +2784,397 @@ func (r GetPaymentByIDResponse) ContentType() string {
 	return ""
 }
 
+type ExportProofResponse struct {
+	Body         []byte
+	HTTPResponse *http.Response
+	// JSON200 the response for an HTTP 200 `application/json` response
+	JSON200 *Proof
+	// JSONDefault the response for an HTTP default `application/json` response
+	JSONDefault *Failure
+}
+
+// GetJSON200 returns the response for an HTTP 200 `application/json` response
+func (r ExportProofResponse) GetJSON200() *Proof {
+	return r.JSON200
+}
+
+// GetJSONDefault returns the response for an HTTP default `application/json` response
+func (r ExportProofResponse) GetJSONDefault() *Failure {
+	return r.JSONDefault
+}
+
+// GetBody returns the raw response body bytes
+func (r ExportProofResponse) GetBody() []byte {
+	return r.Body
+}
+
+// Status returns HTTPResponse.Status
+func (r ExportProofResponse) Status() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Status
+	}
+	return http.StatusText(0)
+}
+
+// StatusCode returns HTTPResponse.StatusCode
+func (r ExportProofResponse) StatusCode() int {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.StatusCode
+	}
+	return 0
+}
+
+// ContentType is a convenience method to retrieve the Content-Type value from the HTTP response headers
+func (r ExportProofResponse) ContentType() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Header.Get("Content-Type")
+	}
+	return ""
+}
+
+type ListRefundsResponse struct {
+	Body         []byte
+	HTTPResponse *http.Response
+	// JSON200 the response for an HTTP 200 `application/json` response
+	JSON200 *RefundHistory
+	// JSONDefault the response for an HTTP default `application/json` response
+	JSONDefault *Failure
+}
+
+// GetJSON200 returns the response for an HTTP 200 `application/json` response
+func (r ListRefundsResponse) GetJSON200() *RefundHistory {
+	return r.JSON200
+}
+
+// GetJSONDefault returns the response for an HTTP default `application/json` response
+func (r ListRefundsResponse) GetJSONDefault() *Failure {
+	return r.JSONDefault
+}
+
+// GetBody returns the raw response body bytes
+func (r ListRefundsResponse) GetBody() []byte {
+	return r.Body
+}
+
+// Status returns HTTPResponse.Status
+func (r ListRefundsResponse) Status() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Status
+	}
+	return http.StatusText(0)
+}
+
+// StatusCode returns HTTPResponse.StatusCode
+func (r ListRefundsResponse) StatusCode() int {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.StatusCode
+	}
+	return 0
+}
+
+// ContentType is a convenience method to retrieve the Content-Type value from the HTTP response headers
+func (r ListRefundsResponse) ContentType() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Header.Get("Content-Type")
+	}
+	return ""
+}
+
+type CreateRefundResponse struct {
+	Body         []byte
+	HTTPResponse *http.Response
+	// JSON200 the response for an HTTP 200 `application/json` response
+	JSON200 *FinalResult
+	// JSON202 the response for an HTTP 202 `application/json` response
+	JSON202 *PendingResult
+	// JSONDefault the response for an HTTP default `application/json` response
+	JSONDefault *Failure
+}
+
+// GetJSON200 returns the response for an HTTP 200 `application/json` response
+func (r CreateRefundResponse) GetJSON200() *FinalResult {
+	return r.JSON200
+}
+
+// GetJSON202 returns the response for an HTTP 202 `application/json` response
+func (r CreateRefundResponse) GetJSON202() *PendingResult {
+	return r.JSON202
+}
+
+// GetJSONDefault returns the response for an HTTP default `application/json` response
+func (r CreateRefundResponse) GetJSONDefault() *Failure {
+	return r.JSONDefault
+}
+
+// GetBody returns the raw response body bytes
+func (r CreateRefundResponse) GetBody() []byte {
+	return r.Body
+}
+
+// Status returns HTTPResponse.Status
+func (r CreateRefundResponse) Status() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Status
+	}
+	return http.StatusText(0)
+}
+
+// StatusCode returns HTTPResponse.StatusCode
+func (r CreateRefundResponse) StatusCode() int {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.StatusCode
+	}
+	return 0
+}
+
+// ContentType is a convenience method to retrieve the Content-Type value from the HTTP response headers
+func (r CreateRefundResponse) ContentType() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Header.Get("Content-Type")
+	}
+	return ""
+}
+
+type VerifyProofResponse struct {
+	Body         []byte
+	HTTPResponse *http.Response
+	// JSON200 the response for an HTTP 200 `application/json` response
+	JSON200 *ProvedPayment
+	// JSONDefault the response for an HTTP default `application/json` response
+	JSONDefault *Failure
+}
+
+// GetJSON200 returns the response for an HTTP 200 `application/json` response
+func (r VerifyProofResponse) GetJSON200() *ProvedPayment {
+	return r.JSON200
+}
+
+// GetJSONDefault returns the response for an HTTP default `application/json` response
+func (r VerifyProofResponse) GetJSONDefault() *Failure {
+	return r.JSONDefault
+}
+
+// GetBody returns the raw response body bytes
+func (r VerifyProofResponse) GetBody() []byte {
+	return r.Body
+}
+
+// Status returns HTTPResponse.Status
+func (r VerifyProofResponse) Status() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Status
+	}
+	return http.StatusText(0)
+}
+
+// StatusCode returns HTTPResponse.StatusCode
+func (r VerifyProofResponse) StatusCode() int {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.StatusCode
+	}
+	return 0
+}
+
+// ContentType is a convenience method to retrieve the Content-Type value from the HTTP response headers
+func (r VerifyProofResponse) ContentType() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Header.Get("Content-Type")
+	}
+	return ""
+}
+
+type CreatePaymentRequestResponse struct {
+	Body         []byte
+	HTTPResponse *http.Response
+	// JSON200 the response for an HTTP 200 `application/json` response
+	JSON200 *RequestStatus
+	// JSONDefault the response for an HTTP default `application/json` response
+	JSONDefault *Failure
+}
+
+// GetJSON200 returns the response for an HTTP 200 `application/json` response
+func (r CreatePaymentRequestResponse) GetJSON200() *RequestStatus {
+	return r.JSON200
+}
+
+// GetJSONDefault returns the response for an HTTP default `application/json` response
+func (r CreatePaymentRequestResponse) GetJSONDefault() *Failure {
+	return r.JSONDefault
+}
+
+// GetBody returns the raw response body bytes
+func (r CreatePaymentRequestResponse) GetBody() []byte {
+	return r.Body
+}
+
+// Status returns HTTPResponse.Status
+func (r CreatePaymentRequestResponse) Status() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Status
+	}
+	return http.StatusText(0)
+}
+
+// StatusCode returns HTTPResponse.StatusCode
+func (r CreatePaymentRequestResponse) StatusCode() int {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.StatusCode
+	}
+	return 0
+}
+
+// ContentType is a convenience method to retrieve the Content-Type value from the HTTP response headers
+func (r CreatePaymentRequestResponse) ContentType() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Header.Get("Content-Type")
+	}
+	return ""
+}
+
+type GetPaymentRequestResponse struct {
+	Body         []byte
+	HTTPResponse *http.Response
+	// JSON200 the response for an HTTP 200 `application/json` response
+	JSON200 *RequestStatus
+	// JSONDefault the response for an HTTP default `application/json` response
+	JSONDefault *Failure
+}
+
+// GetJSON200 returns the response for an HTTP 200 `application/json` response
+func (r GetPaymentRequestResponse) GetJSON200() *RequestStatus {
+	return r.JSON200
+}
+
+// GetJSONDefault returns the response for an HTTP default `application/json` response
+func (r GetPaymentRequestResponse) GetJSONDefault() *Failure {
+	return r.JSONDefault
+}
+
+// GetBody returns the raw response body bytes
+func (r GetPaymentRequestResponse) GetBody() []byte {
+	return r.Body
+}
+
+// Status returns HTTPResponse.Status
+func (r GetPaymentRequestResponse) Status() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Status
+	}
+	return http.StatusText(0)
+}
+
+// StatusCode returns HTTPResponse.StatusCode
+func (r GetPaymentRequestResponse) StatusCode() int {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.StatusCode
+	}
+	return 0
+}
+
+// ContentType is a convenience method to retrieve the Content-Type value from the HTTP response headers
+func (r GetPaymentRequestResponse) ContentType() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Header.Get("Content-Type")
+	}
+	return ""
+}
+
+type PayRequestResponse struct {
+	Body         []byte
+	HTTPResponse *http.Response
+	// JSON200 the response for an HTTP 200 `application/json` response
+	JSON200 *FinalResult
+	// JSON202 the response for an HTTP 202 `application/json` response
+	JSON202 *PendingResult
+	// JSONDefault the response for an HTTP default `application/json` response
+	JSONDefault *Failure
+}
+
+// GetJSON200 returns the response for an HTTP 200 `application/json` response
+func (r PayRequestResponse) GetJSON200() *FinalResult {
+	return r.JSON200
+}
+
+// GetJSON202 returns the response for an HTTP 202 `application/json` response
+func (r PayRequestResponse) GetJSON202() *PendingResult {
+	return r.JSON202
+}
+
+// GetJSONDefault returns the response for an HTTP default `application/json` response
+func (r PayRequestResponse) GetJSONDefault() *Failure {
+	return r.JSONDefault
+}
+
+// GetBody returns the raw response body bytes
+func (r PayRequestResponse) GetBody() []byte {
+	return r.Body
+}
+
+// Status returns HTTPResponse.Status
+func (r PayRequestResponse) Status() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Status
+	}
+	return http.StatusText(0)
+}
+
+// StatusCode returns HTTPResponse.StatusCode
+func (r PayRequestResponse) StatusCode() int {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.StatusCode
+	}
+	return 0
+}
+
+// ContentType is a convenience method to retrieve the Content-Type value from the HTTP response headers
+func (r PayRequestResponse) ContentType() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Header.Get("Content-Type")
+	}
+	return ""
+}
+
+type GetPaymentRequestImageResponse struct {
+	Body         []byte
+	HTTPResponse *http.Response
+	// JSONDefault the response for an HTTP default `application/json` response
+	JSONDefault *Failure
+}
+
+// GetJSONDefault returns the response for an HTTP default `application/json` response
+func (r GetPaymentRequestImageResponse) GetJSONDefault() *Failure {
+	return r.JSONDefault
+}
+
+// GetBody returns the raw response body bytes
+func (r GetPaymentRequestImageResponse) GetBody() []byte {
+	return r.Body
+}
+
+// Status returns HTTPResponse.Status
+func (r GetPaymentRequestImageResponse) Status() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Status
+	}
+	return http.StatusText(0)
+}
+
+// StatusCode returns HTTPResponse.StatusCode
+func (r GetPaymentRequestImageResponse) StatusCode() int {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.StatusCode
+	}
+	return 0
+}
+
+// ContentType is a convenience method to retrieve the Content-Type value from the HTTP response headers
+func (r GetPaymentRequestImageResponse) ContentType() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Header.Get("Content-Type")
+	}
+	return ""
+}
+
 type GetStatementResponse struct {
 	Body         []byte
 	HTTPResponse *http.Response
@@ -2250,6 +3473,156 @@ func (c *ClientWithResponses) GetPaymentByIDWithResponse(ctx context.Context, id
 		return nil, err
 	}
 	return ParseGetPaymentByIDResponse(rsp)
+}
+
+// ExportProofWithResponse performs a GET /v1/payments/{id}/proof (the `ExportProof` operationId) request.
+//
+// Returns a wrapper object for the known response body format(s).
+func (c *ClientWithResponses) ExportProofWithResponse(ctx context.Context, id Hash, reqEditors ...RequestEditorFn) (*ExportProofResponse, error) {
+	rsp, err := c.ExportProof(ctx, id, reqEditors...)
+	if err != nil {
+		return nil, err
+	}
+	return ParseExportProofResponse(rsp)
+}
+
+// ListRefundsWithResponse performs a GET /v1/payments/{id}/refunds (the `ListRefunds` operationId) request.
+//
+// Returns a wrapper object for the known response body format(s).
+func (c *ClientWithResponses) ListRefundsWithResponse(ctx context.Context, id Hash, reqEditors ...RequestEditorFn) (*ListRefundsResponse, error) {
+	rsp, err := c.ListRefunds(ctx, id, reqEditors...)
+	if err != nil {
+		return nil, err
+	}
+	return ParseListRefundsResponse(rsp)
+}
+
+// CreateRefundWithBodyWithResponse Refunds a payment to this account at most once per refund_id, and never by more than its amount in total.
+//
+// Takes any type of body and a specified content type, and returns a wrapper object for the known response body format(s).
+//
+// Corresponds with POST /v1/payments/{id}/refunds (the `CreateRefund` operationId).
+func (c *ClientWithResponses) CreateRefundWithBodyWithResponse(ctx context.Context, id Hash, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*CreateRefundResponse, error) {
+	rsp, err := c.CreateRefundWithBody(ctx, id, contentType, body, reqEditors...)
+	if err != nil {
+		return nil, err
+	}
+	return ParseCreateRefundResponse(rsp)
+}
+
+// CreateRefundWithResponse Refunds a payment to this account at most once per refund_id, and never by more than its amount in total.
+//
+// Takes a body of the `application/json` content type, and returns a wrapper object for the known response body format(s).
+//
+// Corresponds with POST /v1/payments/{id}/refunds (the `CreateRefund` operationId).
+func (c *ClientWithResponses) CreateRefundWithResponse(ctx context.Context, id Hash, body CreateRefundJSONRequestBody, reqEditors ...RequestEditorFn) (*CreateRefundResponse, error) {
+	rsp, err := c.CreateRefund(ctx, id, body, reqEditors...)
+	if err != nil {
+		return nil, err
+	}
+	return ParseCreateRefundResponse(rsp)
+}
+
+// VerifyProofWithBodyWithResponse Verifies the proof of a payment between any two accounts. A read token permits it.
+//
+// Takes any type of body and a specified content type, and returns a wrapper object for the known response body format(s).
+//
+// Corresponds with POST /v1/proofs/verify (the `VerifyProof` operationId).
+func (c *ClientWithResponses) VerifyProofWithBodyWithResponse(ctx context.Context, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*VerifyProofResponse, error) {
+	rsp, err := c.VerifyProofWithBody(ctx, contentType, body, reqEditors...)
+	if err != nil {
+		return nil, err
+	}
+	return ParseVerifyProofResponse(rsp)
+}
+
+// VerifyProofWithResponse Verifies the proof of a payment between any two accounts. A read token permits it.
+//
+// Takes a body of the `application/json` content type, and returns a wrapper object for the known response body format(s).
+//
+// Corresponds with POST /v1/proofs/verify (the `VerifyProof` operationId).
+func (c *ClientWithResponses) VerifyProofWithResponse(ctx context.Context, body VerifyProofJSONRequestBody, reqEditors ...RequestEditorFn) (*VerifyProofResponse, error) {
+	rsp, err := c.VerifyProof(ctx, body, reqEditors...)
+	if err != nil {
+		return nil, err
+	}
+	return ParseVerifyProofResponse(rsp)
+}
+
+// CreatePaymentRequestWithBodyWithResponse Signs a new request for a payment to this account. Nothing is stored, so keep its link.
+//
+// Takes any type of body and a specified content type, and returns a wrapper object for the known response body format(s).
+//
+// Corresponds with POST /v1/requests (the `CreatePaymentRequest` operationId).
+func (c *ClientWithResponses) CreatePaymentRequestWithBodyWithResponse(ctx context.Context, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*CreatePaymentRequestResponse, error) {
+	rsp, err := c.CreatePaymentRequestWithBody(ctx, contentType, body, reqEditors...)
+	if err != nil {
+		return nil, err
+	}
+	return ParseCreatePaymentRequestResponse(rsp)
+}
+
+// CreatePaymentRequestWithResponse Signs a new request for a payment to this account. Nothing is stored, so keep its link.
+//
+// Takes a body of the `application/json` content type, and returns a wrapper object for the known response body format(s).
+//
+// Corresponds with POST /v1/requests (the `CreatePaymentRequest` operationId).
+func (c *ClientWithResponses) CreatePaymentRequestWithResponse(ctx context.Context, body CreatePaymentRequestJSONRequestBody, reqEditors ...RequestEditorFn) (*CreatePaymentRequestResponse, error) {
+	rsp, err := c.CreatePaymentRequest(ctx, body, reqEditors...)
+	if err != nil {
+		return nil, err
+	}
+	return ParseCreatePaymentRequestResponse(rsp)
+}
+
+// GetPaymentRequestWithResponse Returns the terms, and whether the request is paid. A payer sees only its own payment.
+//
+// Returns a wrapper object for the known response body format(s).
+//
+// Corresponds with GET /v1/requests/{link} (the `GetPaymentRequest` operationId).
+func (c *ClientWithResponses) GetPaymentRequestWithResponse(ctx context.Context, link Link, params *GetPaymentRequestParams, reqEditors ...RequestEditorFn) (*GetPaymentRequestResponse, error) {
+	rsp, err := c.GetPaymentRequest(ctx, link, params, reqEditors...)
+	if err != nil {
+		return nil, err
+	}
+	return ParseGetPaymentRequestResponse(rsp)
+}
+
+// PayRequestWithBodyWithResponse Pays a request at most once from this account. After a rejection, the next call makes a new attempt.
+//
+// Takes any type of body and a specified content type, and returns a wrapper object for the known response body format(s).
+//
+// Corresponds with POST /v1/requests/{link}/pay (the `PayRequest` operationId).
+func (c *ClientWithResponses) PayRequestWithBodyWithResponse(ctx context.Context, link Link, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*PayRequestResponse, error) {
+	rsp, err := c.PayRequestWithBody(ctx, link, contentType, body, reqEditors...)
+	if err != nil {
+		return nil, err
+	}
+	return ParsePayRequestResponse(rsp)
+}
+
+// PayRequestWithResponse Pays a request at most once from this account. After a rejection, the next call makes a new attempt.
+//
+// Takes a body of the `application/json` content type, and returns a wrapper object for the known response body format(s).
+//
+// Corresponds with POST /v1/requests/{link}/pay (the `PayRequest` operationId).
+func (c *ClientWithResponses) PayRequestWithResponse(ctx context.Context, link Link, body PayRequestJSONRequestBody, reqEditors ...RequestEditorFn) (*PayRequestResponse, error) {
+	rsp, err := c.PayRequest(ctx, link, body, reqEditors...)
+	if err != nil {
+		return nil, err
+	}
+	return ParsePayRequestResponse(rsp)
+}
+
+// GetPaymentRequestImageWithResponse performs a GET /v1/requests/{link}/qr (the `GetPaymentRequestImage` operationId) request.
+//
+// Returns a wrapper object for the known response body format(s).
+func (c *ClientWithResponses) GetPaymentRequestImageWithResponse(ctx context.Context, link Link, reqEditors ...RequestEditorFn) (*GetPaymentRequestImageResponse, error) {
+	rsp, err := c.GetPaymentRequestImage(ctx, link, reqEditors...)
+	if err != nil {
+		return nil, err
+	}
+	return ParseGetPaymentRequestImageResponse(rsp)
 }
 
 // GetStatementWithResponse performs a GET /v1/statement (the `GetStatement` operationId) request.
@@ -2712,6 +4085,277 @@ func ParseGetPaymentByIDResponse(rsp *http.Response) (*GetPaymentByIDResponse, e
 		}
 		response.JSON202 = &dest
 
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && true:
+		var dest Failure
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSONDefault = &dest
+
+	}
+
+	return response, nil
+}
+
+// ParseExportProofResponse parses an HTTP response from a ExportProofWithResponse call
+func ParseExportProofResponse(rsp *http.Response) (*ExportProofResponse, error) {
+	bodyBytes, err := io.ReadAll(rsp.Body)
+	defer func() { _ = rsp.Body.Close() }()
+	if err != nil {
+		return nil, err
+	}
+
+	response := &ExportProofResponse{
+		Body:         bodyBytes,
+		HTTPResponse: rsp,
+	}
+
+	switch {
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && rsp.StatusCode == 200:
+		var dest Proof
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSON200 = &dest
+
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && true:
+		var dest Failure
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSONDefault = &dest
+
+	}
+
+	return response, nil
+}
+
+// ParseListRefundsResponse parses an HTTP response from a ListRefundsWithResponse call
+func ParseListRefundsResponse(rsp *http.Response) (*ListRefundsResponse, error) {
+	bodyBytes, err := io.ReadAll(rsp.Body)
+	defer func() { _ = rsp.Body.Close() }()
+	if err != nil {
+		return nil, err
+	}
+
+	response := &ListRefundsResponse{
+		Body:         bodyBytes,
+		HTTPResponse: rsp,
+	}
+
+	switch {
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && rsp.StatusCode == 200:
+		var dest RefundHistory
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSON200 = &dest
+
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && true:
+		var dest Failure
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSONDefault = &dest
+
+	}
+
+	return response, nil
+}
+
+// ParseCreateRefundResponse parses an HTTP response from a CreateRefundWithResponse call
+func ParseCreateRefundResponse(rsp *http.Response) (*CreateRefundResponse, error) {
+	bodyBytes, err := io.ReadAll(rsp.Body)
+	defer func() { _ = rsp.Body.Close() }()
+	if err != nil {
+		return nil, err
+	}
+
+	response := &CreateRefundResponse{
+		Body:         bodyBytes,
+		HTTPResponse: rsp,
+	}
+
+	switch {
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && rsp.StatusCode == 200:
+		var dest FinalResult
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSON200 = &dest
+
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && rsp.StatusCode == 202:
+		var dest PendingResult
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSON202 = &dest
+
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && true:
+		var dest Failure
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSONDefault = &dest
+
+	}
+
+	return response, nil
+}
+
+// ParseVerifyProofResponse parses an HTTP response from a VerifyProofWithResponse call
+func ParseVerifyProofResponse(rsp *http.Response) (*VerifyProofResponse, error) {
+	bodyBytes, err := io.ReadAll(rsp.Body)
+	defer func() { _ = rsp.Body.Close() }()
+	if err != nil {
+		return nil, err
+	}
+
+	response := &VerifyProofResponse{
+		Body:         bodyBytes,
+		HTTPResponse: rsp,
+	}
+
+	switch {
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && rsp.StatusCode == 200:
+		var dest ProvedPayment
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSON200 = &dest
+
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && true:
+		var dest Failure
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSONDefault = &dest
+
+	}
+
+	return response, nil
+}
+
+// ParseCreatePaymentRequestResponse parses an HTTP response from a CreatePaymentRequestWithResponse call
+func ParseCreatePaymentRequestResponse(rsp *http.Response) (*CreatePaymentRequestResponse, error) {
+	bodyBytes, err := io.ReadAll(rsp.Body)
+	defer func() { _ = rsp.Body.Close() }()
+	if err != nil {
+		return nil, err
+	}
+
+	response := &CreatePaymentRequestResponse{
+		Body:         bodyBytes,
+		HTTPResponse: rsp,
+	}
+
+	switch {
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && rsp.StatusCode == 200:
+		var dest RequestStatus
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSON200 = &dest
+
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && true:
+		var dest Failure
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSONDefault = &dest
+
+	}
+
+	return response, nil
+}
+
+// ParseGetPaymentRequestResponse parses an HTTP response from a GetPaymentRequestWithResponse call
+func ParseGetPaymentRequestResponse(rsp *http.Response) (*GetPaymentRequestResponse, error) {
+	bodyBytes, err := io.ReadAll(rsp.Body)
+	defer func() { _ = rsp.Body.Close() }()
+	if err != nil {
+		return nil, err
+	}
+
+	response := &GetPaymentRequestResponse{
+		Body:         bodyBytes,
+		HTTPResponse: rsp,
+	}
+
+	switch {
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && rsp.StatusCode == 200:
+		var dest RequestStatus
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSON200 = &dest
+
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && true:
+		var dest Failure
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSONDefault = &dest
+
+	}
+
+	return response, nil
+}
+
+// ParsePayRequestResponse parses an HTTP response from a PayRequestWithResponse call
+func ParsePayRequestResponse(rsp *http.Response) (*PayRequestResponse, error) {
+	bodyBytes, err := io.ReadAll(rsp.Body)
+	defer func() { _ = rsp.Body.Close() }()
+	if err != nil {
+		return nil, err
+	}
+
+	response := &PayRequestResponse{
+		Body:         bodyBytes,
+		HTTPResponse: rsp,
+	}
+
+	switch {
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && rsp.StatusCode == 200:
+		var dest FinalResult
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSON200 = &dest
+
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && rsp.StatusCode == 202:
+		var dest PendingResult
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSON202 = &dest
+
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && true:
+		var dest Failure
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSONDefault = &dest
+
+	}
+
+	return response, nil
+}
+
+// ParseGetPaymentRequestImageResponse parses an HTTP response from a GetPaymentRequestImageWithResponse call
+func ParseGetPaymentRequestImageResponse(rsp *http.Response) (*GetPaymentRequestImageResponse, error) {
+	bodyBytes, err := io.ReadAll(rsp.Body)
+	defer func() { _ = rsp.Body.Close() }()
+	if err != nil {
+		return nil, err
+	}
+
+	response := &GetPaymentRequestImageResponse{
+		Body:         bodyBytes,
+		HTTPResponse: rsp,
+	}
+
+	switch {
 	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && true:
 		var dest Failure
 		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {

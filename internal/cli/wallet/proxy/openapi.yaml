@@ -71,6 +71,87 @@ paths:
         "200": {$ref: "#/components/responses/FinalResult"}
         "202": {$ref: "#/components/responses/PendingResult"}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/requests:
+    post:
+      operationId: createPaymentRequest
+      summary: Signs a new request for a payment to this account. Nothing is stored, so keep its link.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RequestTerms"}}}
+      responses:
+        "200": {$ref: "#/components/responses/RequestStatus"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/requests/{link}:
+    get:
+      operationId: getPaymentRequest
+      summary: Returns the terms, and whether the request is paid. A payer sees only its own payment.
+      parameters:
+        - {$ref: "#/components/parameters/Link"}
+        - {name: wait, in: query, schema: {type: boolean}, description: Delays the state open until the proxy's timeout.}
+      responses:
+        "200": {$ref: "#/components/responses/RequestStatus"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/requests/{link}/qr:
+    get:
+      operationId: getPaymentRequestImage
+      parameters: [{$ref: "#/components/parameters/Link"}]
+      responses:
+        "200":
+          description: The link as a QR code.
+          content: {image/png: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/requests/{link}/pay:
+    post:
+      operationId: payRequest
+      summary: Pays a request at most once from this account. After a rejection, the next call makes a new attempt.
+      parameters: [{$ref: "#/components/parameters/Link"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RequestConsent"}}}
+      responses:
+        "200": {$ref: "#/components/responses/FinalResult"}
+        "202": {$ref: "#/components/responses/PendingResult"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/payments/{id}/refunds:
+    parameters: [{name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}]
+    post:
+      operationId: createRefund
+      summary: Refunds a payment to this account at most once per refund_id, and never by more than its amount in total.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Refund"}}}
+      responses:
+        "200": {$ref: "#/components/responses/FinalResult"}
+        "202": {$ref: "#/components/responses/PendingResult"}
+        default: {$ref: "#/components/responses/Failure"}
+    get:
+      operationId: listRefunds
+      responses:
+        "200":
+          description: The refunds of the payment, rejected ones included.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RefundHistory"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/payments/{id}/proof:
+    get:
+      operationId: exportProof
+      parameters: [{name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}]
+      responses:
+        "200":
+          description: The file that proves a settled payment from or to this account.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Proof"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/proofs/verify:
+    post:
+      operationId: verifyProof
+      summary: Verifies the proof of a payment between any two accounts. A read token permits it.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Proof"}}}
+      responses:
+        "200":
+          description: The proved payment.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ProvedPayment"}}}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/tariff:
     get:
       operationId: getTariff
@@ -145,9 +226,10 @@ paths:
         default: {$ref: "#/components/responses/Failure"}
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: The content of a token file. A read token permits no POST request.}
+    token: {type: http, scheme: bearer, description: The content of a token file. A read token permits nothing that signs or submits.}
   parameters:
     Key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/PaymentKey"}, description: Encode a plus sign as %2B.}
+    Link: {name: link, in: path, required: true, schema: {$ref: "#/components/schemas/RequestLink"}}
     Nonce: {name: nonce, in: path, required: true, schema: {type: integer, format: int64, minimum: 1}}
   responses:
     FinalResult:
@@ -156,6 +238,9 @@ components:
     PendingResult:
       description: The payment may still execute. Repeat the request with the same key, or cancel the key.
       content: {application/json: {schema: {$ref: "#/components/schemas/Result"}}}
+    RequestStatus:
+      description: A payment request. Only the state paid means that the payee has the money.
+      content: {application/json: {schema: {$ref: "#/components/schemas/PaymentRequest"}}}
     Failure:
       description: An error with the status 400, 401, 403, 404, 409, 429 or 503.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
@@ -199,6 +284,90 @@ components:
         reference_hex: {type: string, description: Replaces a reference that is not UTF-8.}
         time: {type: string, format: date-time}
         payment_key_hash: {type: string}
+        refund_id: {$ref: "#/components/schemas/RefundID"}
+        original_id: {$ref: "#/components/schemas/Hash"}
+        refundable: {$ref: "#/components/schemas/Amount"}
+    RequestLink: {type: string, maxLength: 512, description: "A nalora: link."}
+    RequestTerms:
+      type: object
+      required: [amount]
+      properties:
+        amount: {$ref: "#/components/schemas/Amount"}
+        reference: {type: string, maxLength: 39, description: At most 39 bytes of UTF-8.}
+        valid_for_seconds: {type: integer, format: int64, minimum: 1, maximum: 31622400, description: By default an hour.}
+    RequestConsent:
+      type: object
+      required: [amount]
+      description: The request is paid only if it has this amount, and this payee if one is given.
+      properties:
+        amount: {$ref: "#/components/schemas/Amount"}
+        payee: {$ref: "#/components/schemas/Address"}
+        max_fee: {$ref: "#/components/schemas/Amount"}
+        accept_unverified_signer: {type: boolean}
+    PaymentRequest:
+      type: object
+      required: [request_id, link, payee, amount, payment_reference, expires_at, signer_verified, state]
+      properties:
+        request_id: {type: string}
+        link: {$ref: "#/components/schemas/RequestLink"}
+        payee: {$ref: "#/components/schemas/Address"}
+        amount: {$ref: "#/components/schemas/Amount"}
+        reference: {type: string}
+        payment_reference: {type: string, description: The reference of the entry that pays it.}
+        expires_at: {type: string, format: date-time}
+        signer_verified: {type: boolean, description: The first key of the payee's address has signed it.}
+        state: {type: string, enum: [open, paid, expired]}
+        payment: {$ref: "#/components/schemas/Entry"}
+        other_payments:
+          type: array
+          items: {$ref: "#/components/schemas/Entry"}
+          description: Credits that name the request with another amount, or after it was paid.
+    RefundID: {type: string, pattern: "^[!-~]{1,40}$", description: Names a refund among those of its original. The payer sees it.}
+    Refund:
+      type: object
+      required: [refund_id]
+      description: Without an amount, it refunds all that remains.
+      properties:
+        refund_id: {$ref: "#/components/schemas/RefundID"}
+        amount: {$ref: "#/components/schemas/Amount"}
+        max_fee: {$ref: "#/components/schemas/Amount"}
+    RefundHistory:
+      type: object
+      required: [original_id, payer, amount, refunded, refundable, refunds]
+      properties:
+        original_id: {$ref: "#/components/schemas/Hash"}
+        payer: {$ref: "#/components/schemas/Address"}
+        amount: {$ref: "#/components/schemas/Amount"}
+        refunded: {$ref: "#/components/schemas/Amount"}
+        refundable: {$ref: "#/components/schemas/Amount"}
+        refunds: {type: array, items: {$ref: "#/components/schemas/Result"}}
+    ProvedPayment:
+      type: object
+      required: [network, id, sender, recipient, amount, time]
+      properties:
+        network: {type: string}
+        id: {$ref: "#/components/schemas/Hash"}
+        sender: {$ref: "#/components/schemas/Address"}
+        recipient: {$ref: "#/components/schemas/Address"}
+        amount: {$ref: "#/components/schemas/Amount"}
+        reference: {type: string}
+        reference_hex: {type: string}
+        time: {type: string, format: date-time, description: When the recipient was credited.}
+    Proof:
+      type: object
+      required: [payment, proof]
+      properties:
+        payment: {$ref: "#/components/schemas/ProvedPayment"}
+        proof: {type: string, format: byte}
+    WebhookEvent:
+      type: object
+      description: The body that the proxy posts to --webhook-url for each entry, with the headers of Standard Webhooks.
+      required: [type, timestamp, account, data]
+      properties:
+        type: {type: string, description: "entry. and the entry's kind, such as entry.credit."}
+        timestamp: {type: string, format: date-time}
+        account: {$ref: "#/components/schemas/Address"}
+        data: {$ref: "#/components/schemas/Entry"}
     Tariff:
       type: object
       required: [fee]

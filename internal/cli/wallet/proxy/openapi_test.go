@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/cli/wallet/jsonview"
+	"github.com/nalora/nalora/internal/cli/wallet/webhook"
 )
 
 func TestSpecificationListsEveryRoute(t *testing.T) {
@@ -31,8 +32,9 @@ func TestSpecificationListsEveryField(t *testing.T) {
 	document, err := openapi3.NewLoader().LoadFromData(specification)
 	require.NoError(t, err)
 	for name, view := range map[string]any{
-		"Result": jsonview.Result{}, "Tariff": jsonview.Tariff{}, "Balance": jsonview.Balance{},
-		"Entry": jsonview.Entry{}, "Summary": jsonview.Statement{},
+		"Result": jsonview.RefundResult{}, "Tariff": jsonview.Tariff{}, "Balance": jsonview.Balance{},
+		"Entry": jsonview.Entry{}, "Summary": jsonview.Statement{}, "PaymentRequest": jsonview.PaymentRequest{},
+		"RefundHistory": jsonview.RefundHistory{}, "Proof": jsonview.Proof{}, "WebhookEvent": webhook.Event{},
 	} {
 		requireProperties(t, document.Components.Schemas[name].Value, reflect.TypeOf(view))
 	}

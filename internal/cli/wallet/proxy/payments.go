@@ -41,6 +41,22 @@ func parseAmount(name string, value jsontext.Value) (uint64, error) {
 	return amount, nil
 }
 
+// parseOptionalAmount returns nil for an absent value.
+func parseOptionalAmount(name string, value *jsontext.Value) (*uint64, error) {
+	if value == nil {
+		return nil, nil
+	}
+	amount, err := parseAmount(name, *value)
+	return &amount, err
+}
+
+func readPathID(request *http.Request) (id protocol.Hash, _ error) {
+	if err := id.UnmarshalText([]byte(request.PathValue("id"))); err != nil {
+		return id, newInvalidRequestError(fmt.Errorf("id: %w", err))
+	}
+	return id, nil
+}
+
 func (s *server) decodePayment(request *http.Request) (payment client.Payment, err error) {
 	var body struct {
 		Recipient *protocol.Address `json:"recipient"`
@@ -58,14 +74,8 @@ func (s *server) decodePayment(request *http.Request) (payment client.Payment, e
 	if payment.Amount, err = parseAmount("amount", body.Amount); err != nil {
 		return payment, err
 	}
-	if body.MaxFee != nil {
-		maxFee, err := parseAmount("max_fee", *body.MaxFee)
-		if err != nil {
-			return payment, err
-		}
-		payment.MaxFee = &maxFee
-	}
-	return payment, nil
+	payment.MaxFee, err = parseOptionalAmount("max_fee", body.MaxFee)
+	return payment, err
 }
 
 func (s *server) handlePayment(ctx context.Context, request *http.Request) (status int, body any, err error) {
@@ -118,9 +128,9 @@ func (s *server) handleTransaction(ctx context.Context, request *http.Request) (
 }
 
 func (s *server) handleIDLookup(ctx context.Context, request *http.Request) (status int, body any, err error) {
-	var id protocol.Hash
-	if err := id.UnmarshalText([]byte(request.PathValue("id"))); err != nil {
-		return 0, nil, newInvalidRequestError(fmt.Errorf("id: %w", err))
+	id, err := readPathID(request)
+	if err != nil {
+		return 0, nil, err
 	}
 	result, err := s.Account.LookUpID(ctx, id)
 	if err != nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/cli/wallet/jsonview"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -39,7 +40,7 @@ type Config struct {
 	// UpgradedAt is the time by which a proxy of an earlier release had stopped, or the zero time.
 	UpgradedAt time.Time
 
-	ReadTokens []string                    // Bearer tokens that permit no POST request.
+	ReadTokens []string                    // Bearer tokens that permit no request that signs or submits.
 	RequestLog *slog.Logger                // Optional.
 	Metrics    *prometheus.Registry        // Optional. The proxy adds its own, and serves all.
 	CheckKey   func(context.Context) error // Optional. It fails while the signing key is unavailable.
@@ -66,12 +67,13 @@ type server struct {
 	Config
 	slots     chan struct{}
 	credits   creditWaits
+	requests  *client.RequestTracker
 	durations *prometheus.HistogramVec
 }
 
 // NewHandler returns the proxy's endpoints.
 func NewHandler(config Config) http.Handler {
-	s := &server{Config: config, slots: make(chan struct{}, maxConcurrentRequests)}
+	s := &server{Config: config, slots: make(chan struct{}, maxConcurrentRequests), requests: config.Account.NewRequestTracker()}
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /healthz", handleHealth)
 	for pattern, handle := range s.buildEndpoints() {
@@ -97,6 +99,14 @@ func (s *server) buildEndpoints() map[string]endpointHandler {
 		"POST /v1/nonces/{nonce}/cancel": s.wrapJSONHandler(s.handleNonceCancellation),
 		"GET /v1/keys/{key}":             s.wrapJSONHandler(s.handleKeyLookup),
 		"POST /v1/keys/{key}/cancel":     s.wrapJSONHandler(s.handleKeyCancellation),
+		"POST /v1/requests":              s.wrapJSONHandler(s.handleRequestCreation),
+		"GET /v1/requests/{link}":        s.wrapJSONHandler(s.handleRequestStatus),
+		"GET /v1/requests/{link}/qr":     s.handleRequestImage,
+		"POST /v1/requests/{link}/pay":   s.wrapJSONHandler(s.handleRequestPayment),
+		"POST /v1/payments/{id}/refunds": s.wrapJSONHandler(s.handleRefund),
+		"GET /v1/payments/{id}/refunds":  s.wrapJSONHandler(s.handleRefundList),
+		"GET /v1/payments/{id}/proof":    s.wrapJSONHandler(s.handleProofExport),
+		proofVerificationPattern:         s.wrapJSONHandler(s.handleProofVerification),
 		"GET /v1/tariff":                 s.wrapJSONHandler(s.handleTariff),
 		"GET /v1/balance":                s.wrapJSONHandler(s.handleBalance),
 		"GET /v1/statement":              s.handleStatement,
@@ -141,11 +151,15 @@ func (s *server) admitRequest(writer http.ResponseWriter, request *http.Request,
 			code:   "unauthorized",
 			error:  errors.New(`expected the header "Authorization: Bearer TOKEN" with the content of the proxy's token file`),
 		}
-	case request.Method == http.MethodPost:
+	case request.Method == http.MethodPost && request.Pattern != proofVerificationPattern:
 		return &requestError{status: http.StatusForbidden, code: "read_only", error: errors.New("the token can only read")}
 	}
+	maxBytes := int64(maxRequestBytes)
+	if request.Pattern == proofVerificationPattern {
+		maxBytes = jsonview.MaxProofBytes
+	}
 	// An incomplete body must not hold a slot.
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxRequestBytes))
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBytes))
 	if err != nil {
 		return newInvalidRequestError(fmt.Errorf("request body: %w", err))
 	}
@@ -195,20 +209,28 @@ func writeResponse(writer http.ResponseWriter, status int, body any) {
 	_ = json.NewEncoder(writer).Encode(body) // Fails only if the caller has disconnected.
 }
 
+// errorCodes maps the SDK's errors to responses. The first match applies.
+var errorCodes = []requestError{
+	{http.StatusConflict, "idempotency_conflict", client.ErrKeyConflict},
+	{http.StatusBadRequest, "invalid_request", protocol.ErrInvalidPaymentKey},
+	{http.StatusBadRequest, "invalid_request", protocol.ErrInvalidRequest},
+	{http.StatusBadRequest, "invalid_request", client.ErrInvalidRefund},
+	{http.StatusConflict, "request_expired", client.ErrRequestExpired},
+	{http.StatusConflict, "unverified_signer", client.ErrUnverifiedSigner},
+	{http.StatusConflict, "refund_limit", client.ErrRefundLimit},
+	{http.StatusConflict, "not_settled", client.ErrNotSettled},
+	{http.StatusServiceUnavailable, "period_not_ended", client.ErrPeriodNotEnded},
+	{http.StatusForbidden, "read_only", client.ErrReadOnly},
+}
+
 func writeError(writer http.ResponseWriter, err error) {
 	failure, isClassified := errors.AsType[*requestError](err)
-	switch {
+	switch index := slices.IndexFunc(errorCodes, func(known requestError) bool { return errors.Is(err, known.error) }); {
 	case isClassified:
 	case errors.Is(err, client.ErrNotFound):
 		failure = &requestError{status: http.StatusNotFound, code: "not_found", error: client.ErrNotFound}
-	case errors.Is(err, client.ErrKeyConflict):
-		failure = &requestError{status: http.StatusConflict, code: "idempotency_conflict", error: err}
-	case errors.Is(err, protocol.ErrInvalidPaymentKey):
-		failure = &requestError{status: http.StatusBadRequest, code: "invalid_request", error: err}
-	case errors.Is(err, client.ErrPeriodNotEnded):
-		failure = &requestError{status: http.StatusServiceUnavailable, code: "period_not_ended", error: err}
-	case errors.Is(err, client.ErrReadOnly):
-		failure = &requestError{status: http.StatusForbidden, code: "read_only", error: err}
+	case index >= 0:
+		failure = &requestError{status: errorCodes[index].status, code: errorCodes[index].code, error: err}
 	default:
 		failure = &requestError{status: http.StatusServiceUnavailable, code: "unavailable", error: err}
 	}

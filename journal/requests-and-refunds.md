@@ -1,0 +1,42 @@
+# Requests, refunds, webhooks and proofs without a ledger change
+
+A trial as a shop paid one order twice, underpaid another, and refunded 140 of a sale of 50. The fixes had to hold across hosts that share only a wallet file.
+
+## One mechanism: numbered keys
+
+The ledger executes one transaction per payment key. A series of keys, each signed only after the results of all earlier ones were verified, is therefore a log with compare-and-append,
+which all hosts share. A conflict costs no fee and returns the winner's receipt, so the loser continues at once. Requests use the series for attempts, and refunds for the running total.
+
+| Option | Why not |
+| --- | --- |
+| The refund ID as the key | It deduplicates, but two hosts with different IDs both pass the limit. |
+| Sum the refunds in a statement first | The same race, and it reads the whole history. |
+| A limit in the ledger | It needs a record per credit, and a plain transfer bypasses it anyway. |
+| A request's hash without a salt | Reissuing an order would pay once, but a second coffee at the same price would be reported as paid. |
+| The request's key chosen by the payee | The payee could probe or use up the payer's own keys. |
+
+A rejected refund stays rejected, while a rejected request is tried again by the next scan. A back office acts on a final result, and a late duplicate must not then pay. A person who
+scans again means it.
+
+## The link
+
+A query string in the style of BIP 21 is readable, but its `&` breaks in a shell, and its escapes are decoded twice in a proxy's path. Base32 needs no escapes and fits the alphanumeric
+mode of a QR code, at 5.5 bits per 5. Since it shows no amount, the command and the proxy demand the amount from the caller.
+
+The request carries a verified block time, so that the payee's search starts there whatever its clock says. The account's entry count would serve too, but shows customers the shop's volume.
+
+## What the signature cannot show
+
+An account's hash covers its key and its balance together, so no proof shows a stranger the current key. A payer can verify only the first key, from which the address derives.
+Accepting any key would let anybody alter a request and sign it again, and refusing all others would exclude every firm that has rotated. So another key needs the payer's consent.
+A leaf that commits to the key separately would remove that consent.
+
+## Webhooks
+
+The ledger is already an ordered, durable queue, so the only state is a cursor. Starting at the newest entry would be the friendlier default, but then a lost state directory would skip
+payments silently. Starting at the first one only repeats them. Batches would raise the rate, but their boundaries, and so their IDs, would differ after a restart.
+
+## Proofs
+
+One receipt suffices: a certified credit names the sender, and implies the debit. A chain from the genesis verifies offline, but retired keys could forge it. Asking a gateway for the
+receipt again would fail once it is deleted. Every account read proves that a given header is an ancestor, even for an absent account, so the verifier reads a random address.
