@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"text/tabwriter"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -35,17 +36,24 @@ func newAuditCommand() *cobra.Command {
 	}
 	flags := &networkFlags{}
 	flags.addNetworkFlag(command)
+	exportFlags := &auditExportFlags{}
+	exportFlags.addFlags(command)
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		network, err := flags.loadNetwork()
 		if err != nil {
 			return err
 		}
-		return runAudit(command, network.Genesis, paths)
+		export, err := exportFlags.buildConfig(command, len(network.Genesis.Shards))
+		if err != nil {
+			return err
+		}
+		return runAudit(command, network.Genesis, paths, export)
 	}
 	return command
 }
 
-func runAudit(command *cobra.Command, trusted *protocol.Genesis, paths []string) error {
+// runAudit accepts a nil export.
+func runAudit(command *cobra.Command, trusted *protocol.Genesis, paths []string, export *audit.ExportConfig) error {
 	scratchDirectory := filepath.Join(os.TempDir(), "nalora-audit-"+rand.Text())
 	defer os.RemoveAll(scratchDirectory) // It exists only if a state has exceeded the memory limit.
 	var configs []chain.Config
@@ -77,22 +85,38 @@ func runAudit(command *cobra.Command, trusted *protocol.Genesis, paths []string)
 		}
 		configs = append(configs, chainConfig)
 	}
-	bar := newProgressBar(command, 1, "Verifying blocks")
-	var setTotal sync.Once
-	report, err := audit.VerifyChains(command.Context(), configs, func(blockCount, totalBlockCount uint64) {
-		setTotal.Do(func() { bar.ChangeMax64(int64(totalBlockCount)) })
-		_ = bar.Add64(int64(blockCount))
-	}, gateway.VerifyReceipts)
-	_ = bar.Clear()
+	report, err := verifyAuditedChains(command, configs, forkedShards, export)
 	if err != nil {
 		return err
 	}
-	for _, shard := range forkedShards {
-		if err := report.CheckForkedShard(shard); err != nil {
-			return err
-		}
-	}
 	return printResult(command, report, "%s", formatAuditReport(report))
+}
+
+func verifyAuditedChains(
+	command *cobra.Command, configs []chain.Config, forkedShards []protocol.ShardID, export *audit.ExportConfig,
+) (*audit.Report, error) {
+	bar := newProgressBar(command, 1, "Verifying blocks")
+	defer func() { _ = bar.Clear() }()
+	var setTotal sync.Once
+	reportProgress := func(blockCount, totalBlockCount uint64) {
+		setTotal.Do(func() { bar.ChangeMax64(int64(totalBlockCount)) })
+		_ = bar.Add64(int64(blockCount))
+	}
+	checkForks := func(report *audit.Report) (err error) {
+		for _, shard := range forkedShards {
+			err = errors.Join(err, report.CheckForkedShard(shard))
+		}
+		return err
+	}
+	if export != nil {
+		export.CheckReport = checkForks
+		return audit.ExportChains(command.Context(), configs, *export, reportProgress, gateway.VerifyReceipts)
+	}
+	report, err := audit.VerifyChains(command.Context(), configs, reportProgress, gateway.VerifyReceipts)
+	if err != nil {
+		return nil, err
+	}
+	return report, checkForks(report)
 }
 
 func formatAuditReport(report *audit.Report) string {
@@ -125,6 +149,10 @@ func formatAuditReport(report *audit.Report) string {
 				"These shards passed. Give one node of every shard to prove the whole supply.",
 			report.NetExported, report.Supply, origin,
 		)
+	}
+	if export := report.Export; export != nil {
+		fmt.Fprintf(&text, "\nExported %d entries before %s, with %d payments, of which %d are in flight.",
+			export.EntryCount, export.Before.Format(time.RFC3339Nano), export.PaymentCount, export.InFlightCount)
 	}
 	return text.String()
 }

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -21,7 +22,8 @@ import (
 func TestAuditOfRunningDevnet(t *testing.T) {
 	user := newTerminal(t)
 	network := user.startDevnet("--shards", "2", "--gateways", "1", "--epoch-duration", "1s")
-	user.runCommand("wallet", "send", user.createWallet("payee.key", "1"), "2")
+	payee := user.createWallet("payee.key", "1")
+	user.runCommand("wallet", "send", payee, "2")
 	validator, gateway := "net/validator-0-0/config.toml", "net/gateway-1-0/config.toml"
 	user.waitUntil("the gateway has written a block", func() bool {
 		_, _, err := user.tryCommand("audit", gateway)
@@ -31,6 +33,18 @@ func TestAuditOfRunningDevnet(t *testing.T) {
 	require.Contains(t, user.runCommand("audit", validator, gateway), "The audit passed.")
 	require.Equal(t, true, user.runJSON("audit", gateway, validator)["complete"])
 	user.requireFailure("give one node per shard", "audit", validator, validator)
+
+	user.writeFile("firms.csv", "address,firm\n"+payee+",Shop\n")
+	export := []string{"audit", validator, gateway, "--export", "export", "--accounts", "firms.csv", "--from", "2020-01-01"}
+	user.waitUntil("the export has the payment", func() bool {
+		require.NoError(t, os.RemoveAll(user.joinPath("export")))
+		user.runCommand(export...)
+		positions, err := os.ReadFile(user.joinPath("export", "positions.csv"))
+		require.NoError(t, err)
+		return strings.Contains(string(positions), ",Shop,0,0,1,2,2,0\n")
+	})
+	user.requireFailure("is not an empty directory", export...)
+	user.requireFailure("need --export", "audit", validator, "--accounts", "firms.csv")
 
 	trusted, err := client.LoadNetwork(network.Network)
 	require.NoError(t, err)

@@ -53,6 +53,8 @@ type Report struct {
 	// NetExported is the amount sent to shards that were not audited, less the amount received from
 	// them. It is zero if IsComplete.
 	NetExported int64 `json:"net_exported,string"`
+	// Export is set by ExportChains.
+	Export *ExportReport `json:"export,omitzero"`
 }
 
 // ShardReport describes the audit of one shard.
@@ -92,9 +94,16 @@ type ShardCheck func(ctx context.Context, config chain.Config, audited *chain.Ch
 // of reportProgress tell how many of all blocks have been verified since the previous call.
 func VerifyChains(
 	ctx context.Context, configs []chain.Config, reportProgress func(blockCount, totalBlockCount uint64), checks ...ShardCheck,
+) (*Report, error) {
+	return verifyChains(ctx, configs, nil, reportProgress, checks)
+}
+
+// verifyChains accepts a nil export.
+func verifyChains(
+	ctx context.Context, configs []chain.Config, export *exporter, reportProgress func(uint64, uint64), checks []ShardCheck,
 ) (report *Report, err error) {
 	for range maxAttempts {
-		if report, err = verifyChainsOnce(ctx, configs, reportProgress, checks); !errors.Is(err, errOvertaken) {
+		if report, err = verifyChainsOnce(ctx, configs, export, reportProgress, checks); !errors.Is(err, errOvertaken) {
 			break
 		}
 	}
@@ -102,7 +111,7 @@ func VerifyChains(
 }
 
 func verifyChainsOnce(
-	ctx context.Context, configs []chain.Config, reportProgress func(blockCount, totalBlockCount uint64), checks []ShardCheck,
+	ctx context.Context, configs []chain.Config, export *exporter, reportProgress func(uint64, uint64), checks []ShardCheck,
 ) (report *Report, err error) {
 	configs = slices.SortedFunc(slices.Values(configs), func(a, b chain.Config) int { return cmp.Compare(a.Shard, b.Shard) })
 	if err := checkConfigs(configs); err != nil {
@@ -130,6 +139,11 @@ func verifyChainsOnce(
 	}
 	if err := opening.Wait(); err != nil {
 		return nil, err
+	}
+	if export != nil {
+		if err := export.startAttempt(auditors); err != nil {
+			return nil, err
+		}
 	}
 	channels, totalBlockCount := pairChannels(auditors), uint64(0)
 	for _, auditor := range auditors {

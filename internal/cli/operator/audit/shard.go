@@ -36,7 +36,8 @@ type shardAuditor struct {
 	sources           []*sourceBranch
 
 	state          *checkpoint.SecondState
-	otherUnchecked []string // From each ShardCheck.
+	export         *shardExporter // Nil unless the audit exports.
+	otherUnchecked []string       // From each ShardCheck.
 }
 
 func openShard(config chain.Config) (*shardAuditor, error) {
@@ -65,6 +66,9 @@ func (a *shardAuditor) auditShard(ctx context.Context, checks []ShardCheck, repo
 		a.state = nil
 	}()
 	if err := cmp.Or(a.checkDamage(ctx), loadErr); err != nil {
+		return err
+	}
+	if err := a.export.checkStart(&a.state.Committed().Header); err != nil {
 		return err
 	}
 	documents, err := a.verifyEpochs()
@@ -251,6 +255,9 @@ func (a *shardAuditor) executeBlock(block *protocol.Block) error {
 	result, err := a.state.Replay(block)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrViolation, err)
+	}
+	if err := a.export.addBlock(result); err != nil {
+		return err
 	}
 	a.state.Commit()
 	if err := a.state.LimitMemory(); err != nil {
