@@ -91,6 +91,9 @@ func (n *Node) getLocalHealth(now time.Time) health.Local {
 	if n.role.GetVote != nil {
 		local.Vote = n.role.GetVote()
 	}
+	if err := n.Network.CheckPeerVersions(); err != nil {
+		local.Conditions = append(local.Conditions, health.CodePeerIncompatible.NewCondition("%v", err))
+	}
 	if err := n.configErr.Load(); err != nil {
 		local.Conditions = append(local.Conditions, health.CodeConfigNotApplied.NewCondition("%v", *err))
 	}

@@ -25,8 +25,10 @@ var (
 // Conditions of a node's relation to its peers.
 var (
 	CodeCutOff = defineCode("cut_off", SeverityUnready, "no member of the committee reports to this node",
-		"Check the network, and that its peers list a gateway in followers. "+
+		"Unless peer_incompatible is reported too, check the network, and that its peers list a gateway in followers. "+
 			"If all seeds are gone, replace them by GET /seeds of a running node.")
+	CodePeerIncompatible = defineCode("peer_incompatible", SeverityWarning, "a peer has another peer protocol version or network ID",
+		"Install the same release on all nodes. If they have it, compare their genesis files.")
 	CodeBehind = defineCode("behind", SeverityUnready, "the node lacks the shard's recent blocks",
 		"If the lag does not shrink, check the node's CPU, disk and links.")
 	CodeClockOffset = defineCode("clock_offset", SeverityWarning, "the clock differs from the committee's by more than 1 s",

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"strings"
@@ -32,6 +33,9 @@ func (t *Transport) dialChannel(target *channel) {
 			err := t.dialPeer(target.key, address)
 			if err == nil {
 				break
+			}
+			if errors.Is(err, ErrIncompatiblePeer) {
+				t.incompatibleDial.Store(&incompatibleDial{address, time.Now()})
 			}
 			t.reportFailure(err, "peer", target.key.id, "address", address)
 		}

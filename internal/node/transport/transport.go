@@ -55,6 +55,8 @@ type Transport struct {
 	faultRules     atomic.Pointer[[]FaultRule]
 	routesChanged  chan struct{}
 
+	incompatibleDial atomic.Pointer[incompatibleDial] // The newest one.
+
 	ctx        context.Context // Ends at Close.
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup

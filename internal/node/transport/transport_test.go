@@ -201,6 +201,8 @@ func TestNodeOfAnotherNetworkIsRefused(t *testing.T) {
 	acceptor.waitForLog(t, "unsupported application protocols")
 	dialer.waitForLog(t, "TLS handshake for network")
 	dialer.waitForLog(t, ErrIncompatiblePeer.Error())
+	require.ErrorContains(t, dialer.CheckPeerVersions(), acceptor.GetAddress()+" refuses version")
+	require.NoError(t, acceptor.CheckPeerVersions(), "an inbound connection raises no condition")
 	require.Zero(t, acceptor.countLinks())
 }
 
