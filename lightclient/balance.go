@@ -50,11 +50,11 @@ func checkAccountProofs(
 	case checkpoint.Height == 0:
 	case header.Height == checkpoint.Height:
 		if protocol.HashValue(header) != checkpoint.HeaderHash {
-			return nil, fmt.Errorf("%w: the header at height %d is not the checkpoint's", protocol.ErrInvalidProof, header.Height)
+			return nil, fmt.Errorf("%w at height %d: %w", ErrOtherBranch, header.Height, protocol.ErrInvalidProof)
 		}
 	default:
 		if err := header.History.VerifyLeaf(checkpoint.Height, checkpoint.HeaderHash, view.History); err != nil {
-			return nil, fmt.Errorf("header does not extend the checkpoint at height %d: %w", checkpoint.Height, err)
+			return nil, fmt.Errorf("%w at height %d: %w", ErrOtherBranch, checkpoint.Height, err)
 		}
 	}
 	account, err := view.Account.Verify(header, address)

@@ -15,6 +15,9 @@ var (
 	ErrRetired = errors.New("certified by a retired committee")
 	// ErrBehind means that a header is lower than one that the client has accepted.
 	ErrBehind = errors.New("header is below the checkpoint")
+	// ErrOtherBranch means that a gateway did not prove that its chain extends the checkpoint. That gateway is faulty, or a restart
+	// ceremony or the resolution of a fork has reverted the checkpoint's block.
+	ErrOtherBranch = errors.New("header does not extend the checkpoint")
 	// ErrIncomplete means that a gateway omitted, repeated or altered entries of an account.
 	ErrIncomplete = errors.New("entries are not consecutive")
 	// ErrEpochOpen is a gateway's explicit statement that an epoch has not closed.

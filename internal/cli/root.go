@@ -64,6 +64,7 @@ func Execute(root *cobra.Command) int {
 	if err == nil {
 		return 0
 	}
+	err = explainRevertedState(err)
 	// Parsing stops at an invalid flag, which can precede --json.
 	if isJSON(command) || slices.Contains(os.Args[1:], "--"+jsonFlag) {
 		_ = writeJSON(root.ErrOrStderr(), map[string]string{"error": err.Error()})
