@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/nalora/nalora/api"
@@ -22,6 +21,7 @@ type attempt struct {
 	route       *route
 	batch       []*transfer // An element is nil once it is resolved.
 	startedAt   time.Time
+	hasMessage  bool
 	hasResult   bool
 	overtakenAt time.Time // Since then another route has overtaken it at each check, or zero. The lane's mutex guards it.
 }
@@ -32,6 +32,7 @@ func (l *lane) startAttempt(now time.Time, selected *route, batch []*transfer) {
 	started := &attempt{lane: l, route: selected, batch: batch, startedAt: now}
 	selected.attempts = append(selected.attempts, started)
 	selected.inFlightCount += len(batch)
+	selected.unansweredCount++
 	l.client.workers.Go(started.runAttempt)
 }
 
@@ -39,10 +40,10 @@ func (a *attempt) runAttempt() {
 	ctx, cancel := context.WithCancelCause(a.lane.client.ctx)
 	defer cancel(nil)
 	a.watchProgress(ctx, cancel)
-	err, recordFirstMessage := errStreamEnded, sync.OnceFunc(a.recordFirstMessage)
+	err := errStreamEnded
 	for message, streamErr := range a.lane.operation.openStream(ctx, a.route.connection.getService(), a.batch, a.lane.parent == nil) {
 		if streamErr == nil {
-			recordFirstMessage()
+			a.recordMessage()
 			streamErr = a.handleResults(ctx, message)
 		}
 		if streamErr != nil {
@@ -196,6 +197,7 @@ func (a *attempt) finishAttempt(cause error) {
 	}
 	l.mutex.Lock()
 	l.attemptCount--
+	a.markAnswered()
 	a.route.attempts = slices.DeleteFunc(a.route.attempts, func(other *attempt) bool { return other == a })
 	a.route.inFlightCount -= len(unresolved)
 	if len(unresolved) > 0 {

@@ -100,11 +100,25 @@ func (a *attempt) selectLifetime(now time.Time) time.Duration {
 	return attemptTimeout
 }
 
-// recordFirstMessage measures the link by the time until the attempt's first result or heartbeat.
-func (a *attempt) recordFirstMessage() {
+// markAnswered requires the mutex.
+func (a *attempt) markAnswered() {
+	if !a.hasMessage {
+		a.hasMessage = true
+		if a.route.unansweredCount--; a.lane.countUnsentTransfers() > 0 {
+			a.lane.wakeDispatcher()
+		}
+	}
+}
+
+// recordMessage measures the link by the time until the attempt's first result or heartbeat.
+func (a *attempt) recordMessage() {
+	if a.hasMessage {
+		return
+	}
 	l, now := a.lane, time.Now()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	a.markAnswered()
 	l.messageAt, l.linkDelay = now, min(l.linkDelay, 2*max(0, now.Sub(a.startedAt)-usualResponseDelay))
 }
 

@@ -23,13 +23,14 @@ const lagMargin = 250 * time.Millisecond
 
 // route is one lane's view of one gateway. The lane's mutex guards it.
 type route struct {
-	connection    *connection
-	health        failover.Health
-	attempts      []*attempt // The open ones, oldest first.
-	inFlightCount int
-	window        int           // Shrinks to what an overloaded gateway admitted.
-	progressAt    time.Time     // Of the newest verified result.
-	latency       time.Duration // Of that result; zero before the first.
+	connection      *connection
+	health          failover.Health
+	attempts        []*attempt // The open ones, oldest first.
+	inFlightCount   int
+	unansweredCount int           // The attempts without a first message.
+	window          int           // Shrinks to what an overloaded gateway admitted.
+	progressAt      time.Time     // Of the newest verified result.
+	latency         time.Duration // Of that result; zero before the first.
 }
 
 func (r *route) isAvailable(now time.Time) bool { return !now.Before(r.health.GetRetryTime()) }
@@ -44,6 +45,12 @@ func (r *route) computeCapacity(now time.Time) int {
 		return 0
 	}
 	return probeSize
+}
+
+// computeMinBatchSize paces the requests by the gateway's responses. A request costs it as much as ten transfers, so the clients of
+// a busy gateway must send fewer and larger ones. An unloaded one responds before a third request is due, or gets large batches anyway.
+func (r *route) computeMinBatchSize() int {
+	return min(r.unansweredCount*r.unansweredCount*r.unansweredCount, probeSize)
 }
 
 // lagsBehind reports whether other is much faster, and can take more transfers. A gateway that trails its shard delivers every

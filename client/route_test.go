@@ -21,3 +21,9 @@ func TestLateResultsShrinkAWindowToItsFloorAndTimelyOnesRestoreIt(t *testing.T) 
 	finishWindows(20, maxQueueingDelay)
 	require.Equal(t, maxRouteWindow, selected.computeCapacity(now))
 }
+
+func TestUnansweredRequestsRaiseTheMinimumBatchSize(t *testing.T) {
+	for unansweredCount, expected := range map[int]int{0: 0, 1: 1, 2: 8, 3: 27, 7: probeSize, maxLaneAttempts: probeSize} {
+		require.Equal(t, expected, (&route{unansweredCount: unansweredCount}).computeMinBatchSize())
+	}
+}
