@@ -5,26 +5,32 @@ import (
 	"errors"
 	"time"
 
+	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/gateway/subscription"
 	"github.com/nalora/nalora/protocol"
 )
 
-// Submit admits the transactions that are not nil, as pool.Pool.Add does. The caller must close the result.
-func (f *Follower) Submit(transactions []*protocol.Transaction) *subscription.Subscription {
-	target := subscription.New()
-	f.config.Loop.Post(func(now time.Time) { f.pool.Add(now, target, transactions) })
-	return target
+// maxPostedTransactions bounds the transactions that wait for the loop, and so the time for which they can delay the next block.
+const maxPostedTransactions = api.MaxRequestElements
+
+// Submit admits the transactions that are not nil, as pool.Pool.Add does. It fails only if ctx ends before the loop has capacity.
+func (f *Follower) Submit(ctx context.Context, target *subscription.Subscription, transactions []*protocol.Transaction) error {
+	count := int64(min(len(transactions), maxPostedTransactions))
+	if err := f.postedTransactions.Acquire(ctx, count); err != nil {
+		return err
+	}
+	f.config.Loop.Post(func(now time.Time) {
+		f.postedTransactions.Release(count)
+		f.pool.Add(now, target, transactions)
+	})
+	return nil
 }
 
 // WatchCredits waits for credits, whose source shards must exist. The caller must call stop.
-func (f *Follower) WatchCredits(credits []subscription.Credit) (target *subscription.Subscription, stop func()) {
-	target = subscription.New()
+func (f *Follower) WatchCredits(target *subscription.Subscription, credits []subscription.Credit) (stop func()) {
 	watch := subscription.NewCreditWatch(target, credits)
 	f.config.Loop.Post(func(time.Time) { f.credits.AddWatch(watch, f.config.Chain.State().Committed().Channels) })
-	return target, func() {
-		target.Close()
-		f.config.Loop.Post(func(time.Time) { f.credits.RemoveWatch(watch) })
-	}
+	return func() { f.config.Loop.Post(func(time.Time) { f.credits.RemoveWatch(watch) }) }
 }
 
 // AccountState is what a gateway knows about the keys and the data of one address.

@@ -28,6 +28,13 @@ type View struct {
 // Replaced is closed once a newer view exists.
 func (v *View) Replaced() <-chan struct{} { return v.replaced }
 
+// ProvePeerCommittee proves the stake document that the state records for the shard peer.
+func (v *View) ProvePeerCommittee(peer protocol.ShardID) *protocol.PeerCommitteeProof {
+	return &protocol.PeerCommitteeProof{
+		Header: *v.Tip, Channel: v.Version.BuildChannelTable().ProveChannel(peer), Document: *v.Version.PeerDocuments[peer],
+	}
+}
+
 // viewHistory holds the newest views.
 type viewHistory struct {
 	mutex sync.RWMutex

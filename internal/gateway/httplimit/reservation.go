@@ -56,8 +56,20 @@ func getReservation(ctx context.Context) *reservation {
 	return ctx.Value(reservationKey{}).(*reservation)
 }
 
+type clientKey struct{}
+
+// WithClient returns the context for a request of client that is not an HTTP request. Nothing is charged to it.
+func WithClient(ctx context.Context, client *Client) context.Context {
+	return context.WithValue(ctx, clientKey{}, client)
+}
+
 // GetClient returns the client of a request's context.
-func GetClient(ctx context.Context) *Client { return getReservation(ctx).meter.client }
+func GetClient(ctx context.Context) *Client {
+	if client, isSet := ctx.Value(clientKey{}).(*Client); isSet {
+		return client
+	}
+	return getReservation(ctx).meter.client
+}
 
 // ChargeResponse charges the request of ctx for a response message of byteCount bytes, which stays in memory
 // until the client reads it. It replaces the charge for the previous message. Its error is a Connect error.

@@ -471,8 +471,19 @@ func TestForgeryGetsOneRefusalFromAFullPoolWhetherOrNotItsNonceIsUsed(t *testing
 		outcomes := f.submit(
 			newContent(1, 1).AttachSignature(protocol.Signature{}), newContent(1, 2).AttachSignature(protocol.Signature{}),
 		).TakeOutcomes()
-		require.ErrorIs(t, outcomes[0].Err, errNonceUsed, "a retry must still get its receipt")
-		require.NotErrorIs(t, outcomes[0].Err, expected)
-		require.Equal(t, []error{expected, expected}, []error{GetForgeryError(outcomes[0].Err), outcomes[1].Err})
+		if errors.Is(expected, ErrDiskBudget) {
+			require.ErrorIs(t, outcomes[0].Err, errNonceUsed, "a retry must still get its receipt")
+			require.NotErrorIs(t, outcomes[0].Err, expected)
+			outcomes[0].Err = GetForgeryError(outcomes[0].Err)
+		}
+		require.Equal(t, []error{expected, expected}, []error{outcomes[0].Err, outcomes[1].Err})
 	}
+}
+
+func TestFullPoolDoesNotReadTheState(t *testing.T) {
+	f := newFixture(t)
+	f.slotCount = capacity
+	f.config.PrefetchSenders = func([]*protocol.Transaction) { t.Error("PrefetchSenders was called") }
+	f.config.CheckTransaction = func(*protocol.Transaction) error { return errors.New("CheckTransaction was called") }
+	require.ErrorIs(t, f.submit(newContent(1, 1).Sign(signingKey)).TakeOutcomes()[0].Err, ErrFull)
 }

@@ -21,7 +21,7 @@ func (f *fixture) removeReceipts(height uint64) {
 			follower.StoreReceipts(incomplete, result)
 		}
 	}
-	f.service.config.Receipts = incomplete
+	f.replaceStores(f.service.config.Chain, incomplete)
 }
 
 func TestPaidKeyIsNotCalledUnusedWhileItsReceiptIsMissing(t *testing.T) {

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/gateway/apierror"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
+	"github.com/nalora/nalora/internal/gateway/lookup"
 	"github.com/nalora/nalora/internal/gateway/receiptstore"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
@@ -25,15 +27,15 @@ func (s *Service) verifyToken(ctx context.Context, encoded []byte, scope protoco
 	if err := codec.Decode(encoded, token); err != nil {
 		return nil, fmt.Errorf("%w: %w", protocol.ErrInvalidToken, err)
 	}
-	if err := s.checkShard(token.Address.Shard); err != nil {
+	if err := s.scope.CheckShard(token.Address.Shard); err != nil {
 		return nil, err
 	}
-	return token, s.readQueue.runWork(ctx, func() error { return token.Verify(s.network, time.Now(), scope) })
+	return token, s.readQueue.RunWork(ctx, func() error { return token.Verify(s.network, time.Now(), scope) })
 }
 
 // encodeView encodes an account of any size within the request's budgets of CPU time and memory.
 func (s *Service) encodeView(ctx context.Context, view *protocol.AccountView) (encoded []byte, err error) {
-	err = s.readQueue.runWork(ctx, func() error {
+	err = s.readQueue.RunWork(ctx, func() error {
 		encoded = codec.Encode(view)
 		return httplimit.ChargeResponse(ctx, len(encoded))
 	})
@@ -44,7 +46,7 @@ func (s *Service) encodeView(ctx context.Context, view *protocol.AccountView) (e
 func (s *Service) proveAccountAt(ctx context.Context, token *protocol.ReadToken, minHeight uint64) (*follower.AccountState, error) {
 	if s.waitForView(ctx, func(view *follower.View) bool { return view.Tip.Header.Height >= minHeight }) == nil {
 		return nil, fmt.Errorf("%w: it is at height %d, the request needs %d",
-			errNotCaughtUp, s.config.Follower.GetView().Tip.Header.Height, minHeight)
+			apierror.ErrNotCaughtUp, s.config.Follower.GetView().Tip.Header.Height, minHeight)
 	}
 	return s.config.Follower.ProveAccount(ctx, token)
 }
@@ -64,7 +66,7 @@ func (s *Service) GetAccount(ctx context.Context, request *api.GetAccountRequest
 		return nil, err
 	}
 	if s.waitForView(ctx, func(view *follower.View) bool { return !s.hidesAge(view, time.Now()) }) == nil {
-		return nil, fmt.Errorf("%w: it has received no recent block", errNotCaughtUp)
+		return nil, fmt.Errorf("%w: it has received no recent block", apierror.ErrNotCaughtUp)
 	}
 	checkpointHeight := request.GetCheckpointHeight()
 	state, err := s.proveAccountAt(ctx, token, max(checkpointHeight, request.GetMinHeight()))
@@ -94,24 +96,24 @@ func (s *Service) GetAccount(ctx context.Context, request *api.GetAccountRequest
 }
 
 // findReceipt returns the proof and the summary of the receipt that query selects under view.
-func (s *Service) findReceipt(ctx context.Context, view *follower.View, query receiptQuery) ([]byte, *api.ReceiptSummary, error) {
-	proven, err := s.newReceiptLookup(view.Tip.Header.Height, query).runUnary(ctx, s, s.readQueue)
+func (s *Service) findReceipt(ctx context.Context, view *follower.View, query lookup.ReceiptQuery) ([]byte, *api.ReceiptSummary, error) {
+	proven, err := s.finder.NewReceiptRead(view.Tip.Header.Height, query).RunUnary(ctx, s.finder, s.readQueue)
 	if errors.Is(err, receiptstore.ErrNotFound) {
-		err = cmp.Or(s.checkFollowing(), err)
+		err = cmp.Or(s.finder.CheckFollowing(), err)
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	return proven.proof, summarizeReceipt(&proven.receipt), httplimit.ChargeResponse(ctx, len(proven.proof))
+	return proven.Proof, summarizeReceipt(&proven.Receipt), httplimit.ChargeResponse(ctx, len(proven.Proof))
 }
 
 // GetReceipt implements api.GatewayServiceHandler.
 func (s *Service) GetReceipt(ctx context.Context, request *api.GetReceiptRequest) (*api.GetReceiptResponse, error) {
 	var id protocol.Hash
 	if err := id.UnmarshalText([]byte(request.GetTransactionId())); err != nil {
-		return nil, fmt.Errorf("%w: transaction_id: %w", errMalformed, err)
+		return nil, fmt.Errorf("%w: transaction_id: %w", apierror.ErrMalformed, err)
 	}
-	proof, summary, err := s.findReceipt(ctx, s.config.Follower.GetView(), receiptQuery{id: id})
+	proof, summary, err := s.findReceipt(ctx, s.config.Follower.GetView(), lookup.ReceiptQuery{ID: id})
 	if err != nil {
 		return nil, err
 	}
@@ -137,12 +139,12 @@ func (s *Service) GetNonceReceipt(ctx context.Context, request *api.GetNonceRece
 	isOrder := account != nil && account.Controls != nil &&
 		nonce > protocol.OrderNonceBase && nonce-protocol.OrderNonceBase <= account.Controls.OrderCount
 	if !isKeyed && !isOrder && (account == nil || account.Nonces.IsUnused(nonce)) {
-		return nil, cmp.Or(s.checkFollowing(),
+		return nil, cmp.Or(s.finder.CheckFollowing(),
 			fmt.Errorf("%w: nonce %d is unused at height %d", receiptstore.ErrNotFound, nonce, state.View.Tip.Header.Height))
 	}
-	proof, summary, err := s.findReceipt(ctx, state.View, receiptQuery{account: token.Address, nonce: nonce})
+	proof, summary, err := s.findReceipt(ctx, state.View, lookup.ReceiptQuery{Account: token.Address, Nonce: nonce})
 	if err != nil {
-		return nil, rejectAbsence(err)
+		return nil, lookup.RejectAbsence(err)
 	}
 	return &api.GetNonceReceiptResponse{ReceiptProof: proof, Receipt: summary}, nil
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/internal/gateway/lookup"
 	"github.com/nalora/nalora/internal/gateway/receiptstore"
 	"github.com/nalora/nalora/internal/storage/coldstore"
 	"github.com/nalora/nalora/internal/storage/objectstore"
@@ -55,7 +56,7 @@ func (f *fixture) archiveReceipts() *coldGate {
 	for _, result := range f.source.Results[firstHeight:] {
 		follower.StoreReceipts(pruned, result)
 	}
-	config.Receipts = pruned
+	f.replaceStores(config.Chain, pruned)
 	return gate
 }
 
@@ -68,7 +69,7 @@ func (g *coldGate) blockLookups(t *testing.T) func() {
 }
 
 func TestStreamSendsNewResultsAndHeartbeatsWhileItWaitsForTheArchive(t *testing.T) {
-	const oldCount = 3 * maxOwnerJobs
+	const oldCount = 3 * lookup.MaxOwnerJobs
 	f, request := newFixture(t), &api.SubmitRequest{}
 	var transfers []*protocol.Transaction
 	for nonce := range uint64(oldCount + 1) {
@@ -122,7 +123,7 @@ func (f *fixture) abandonLookup(gate *coldGate, payment *protocol.Transaction) *
 	go func() { _, _ = f.GetKeyReceipt(ctx, request) }()
 	require.Eventually(f.t, func() bool { return gate.lookupCount.Load() == 1 }, testTimeout, time.Millisecond)
 	cancel()
-	require.Eventually(f.t, func() bool { return f.service.coldJobs.abandoned.GetUsage() == 1 }, testTimeout, time.Millisecond)
+	require.Eventually(f.t, func() bool { return f.service.finder.CountAbandonedJobs() == 1 }, testTimeout, time.Millisecond)
 	return request
 }
 
@@ -135,7 +136,7 @@ func TestRepeatedRequestContinuesItsLookupInTheArchive(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, paid.ID, f.verifyReceipts(response.GetReceiptProof())[0].TransactionID)
 	require.EqualValues(t, 1, gate.lookupCount.Load())
-	require.Zero(t, f.service.coldJobs.abandoned.GetUsage())
+	require.Zero(t, f.service.finder.CountAbandonedJobs())
 }
 
 func TestEarlierMissSaysNothingAboutLaterBlocks(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/gateway/apierror"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -49,10 +50,10 @@ func (s *Service) serveCacheable(name string, getBody func(*http.Request) ([]byt
 			_, _ = io.WriteString(writer, string(statement)) // Fails only if the client has disconnected.
 		case errors.Is(err, errEpochNotClosed):
 			s.WriteRefusal(writer, request, api.NewRefusal(api.RefusalCode_REFUSAL_CODE_NOT_FOUND, "%s", err))
-		case errors.Is(err, errWrongShard):
+		case errors.Is(err, apierror.ErrWrongShard):
 			http.Error(writer, err.Error(), http.StatusMisdirectedRequest)
 		case err != nil:
-			s.WriteRefusal(writer, request, s.buildRefusal(err))
+			s.WriteRefusal(writer, request, s.errors.BuildRefusal(err))
 		default:
 			writer.Header().Set("Cache-Control", immutableCacheControl)
 			writer.Header().Set("Content-Type", "application/octet-stream")
@@ -71,7 +72,7 @@ func parsePathNumbers(request *http.Request, targets map[string]*uint64) (protoc
 		text := request.PathValue(name)
 		*target, _ = strconv.ParseUint(text, 10, 63)
 		if strconv.FormatUint(*target, 10) != text {
-			return 0, fmt.Errorf("%w: %s %.30q in the path is not a decimal number", errMalformed, name, text)
+			return 0, fmt.Errorf("%w: %s %.30q in the path is not a decimal number", apierror.ErrMalformed, name, text)
 		}
 	}
 	if shard >= protocol.MaxShards {
@@ -99,18 +100,18 @@ func (s *Service) getChain(request *http.Request) ([]byte, error) {
 	mode := protocol.ChainMode(request.PathValue("mode"))
 	if lastEpoch <= firstEpoch || lastEpoch-firstEpoch > mode.PageEpochs() {
 		return nil, fmt.Errorf("%w: chain from epoch %d to %d in mode %.30q, expected 1 to %d epochs in mode %q or 1 to %d in mode %q",
-			errMalformed,
+			apierror.ErrMalformed,
 			firstEpoch, lastEpoch, mode, protocol.ChainHops.PageEpochs(), protocol.ChainHops,
 			protocol.ChainStrict.PageEpochs(), protocol.ChainStrict)
 	}
-	if err := s.checkShard(shard); err != nil {
+	if err := s.scope.CheckShard(shard); err != nil {
 		return nil, err
 	}
 	if err := s.waitForClosing(request.Context(), lastEpoch-1); err != nil {
 		return nil, err
 	}
 	return s.chains.getOrBuild(protocol.ChainPath(s.network, shard, mode, firstEpoch, lastEpoch), func() (encoded []byte, err error) {
-		err = s.historyQueue.runWork(context.WithoutCancel(request.Context()), func() (err error) {
+		err = s.historyQueue.RunWork(context.WithoutCancel(request.Context()), func() (err error) {
 			encoded, err = s.buildChain(firstEpoch, lastEpoch, mode)
 			return err
 		})
@@ -148,7 +149,7 @@ func (s *Service) getClosingHash(request *http.Request) ([]byte, error) {
 	if shard != s.config.Shard {
 		change = s.config.FindEpochChange(request.Context(), shard, epoch)
 		if change == nil {
-			return nil, s.checkShard(shard)
+			return nil, s.scope.CheckShard(shard)
 		}
 	} else if err = s.waitForClosing(request.Context(), epoch); err == nil {
 		change, err = s.chains.ReadEpochChange(epoch)

@@ -10,8 +10,10 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/gateway/apierror"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
+	"github.com/nalora/nalora/internal/gateway/lookup"
 	"github.com/nalora/nalora/internal/gateway/receiptstore"
 	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/protocol"
@@ -49,7 +51,7 @@ func (s *Service) StreamEntries(
 	startTime := protocol.Timestamp(request.GetStartTimeUs())
 	endTime := protocol.Timestamp(request.GetEndTimeUs())
 	if startTime < 0 || endTime < 0 || (endTime != 0 && endTime < startTime) {
-		return fmt.Errorf("%w: start_time_us %d and end_time_us %d are not a period", errMalformed, startTime, endTime)
+		return fmt.Errorf("%w: start_time_us %d and end_time_us %d are not a period", apierror.ErrMalformed, startTime, endTime)
 	}
 	token, err := s.verifyToken(ctx, request.GetToken(), protocol.ScopeHistory)
 	if err != nil {
@@ -90,25 +92,25 @@ func (e *entryStream) seekStart(ctx context.Context, state *follower.AccountStat
 	entryCount := countEntries(state)
 	if e.sentSequence > entryCount {
 		return fmt.Errorf("%w: after_sequence is %d, and the account has %d entries at height %d",
-			errNotCaughtUp, e.sentSequence, entryCount, state.View.Tip.Header.Height)
+			apierror.ErrNotCaughtUp, e.sentSequence, entryCount, state.View.Tip.Header.Height)
 	}
 	if startTime == 0 {
 		return nil
 	}
 	query := seekQuery{account: e.token.Address, afterSequence: e.sentSequence, startTime: startTime}
-	earlierCount, err := runEntryLookup(ctx, e, lookup[int]{
-		key: query, height: state.View.Tip.Header.Height,
-		read: func(reader *receiptstore.Reader) (int, error) { return query.countEarlierEntries(reader, entryCount) },
+	earlierCount, err := runEntryLookup(ctx, e, lookup.Read[int]{
+		Key: query, Height: state.View.Tip.Header.Height,
+		Run: func(reader *receiptstore.Reader) (int, error) { return query.countEarlierEntries(reader, entryCount) },
 	})
 	e.sentSequence += uint64(max(0, earlierCount-1))
 	return err
 }
 
 // runEntryLookup sends the stream's heartbeats while it waits for the cold store.
-func runEntryLookup[Result any](ctx context.Context, e *entryStream, entries lookup[Result]) (Result, error) {
-	result, needsColdStore, err := entries.runLocal(ctx, e.service, e.service.historyQueue)
+func runEntryLookup[Result any](ctx context.Context, e *entryStream, entries lookup.Read[Result]) (Result, error) {
+	result, needsColdStore, err := entries.RunLocal(ctx, e.service.finder, e.service.historyQueue)
 	if !needsColdStore {
-		return result, rejectAbsence(err)
+		return result, lookup.RejectAbsence(err)
 	}
 	var sender sync.WaitGroup
 	defer sender.Wait()
@@ -119,8 +121,8 @@ func runEntryLookup[Result any](ctx context.Context, e *entryStream, entries loo
 			isOpen = chargeMessage(ctx, 0) == nil && e.stream.Send(&api.StreamEntriesResponse{}) == nil
 		}
 	})
-	result, err = entries.runCold(ctx, e.service, false)
-	return result, rejectAbsence(err)
+	result, err = entries.RunCold(ctx, e.service.finder, false)
+	return result, lookup.RejectAbsence(err)
 }
 
 // sendState sends the entries up to state, and then the proof that they are all, unless endTime comes first.
@@ -165,9 +167,9 @@ func (e *entryStream) sendProof(ctx context.Context, state *follower.AccountStat
 // sendPage sends 1 to count entries.
 func (e *entryStream) sendPage(ctx context.Context, state *follower.AccountState, count int) (hasEnded bool, _ error) {
 	s, query := e.service, pageQuery{account: e.token.Address, afterSequence: e.sentSequence, endTime: e.endTime}
-	page, err := runEntryLookup(ctx, e, lookup[entryPage]{
-		key: query, height: state.View.Tip.Header.Height,
-		read: func(reader *receiptstore.Reader) (entryPage, error) { return query.readPage(s, reader, count) },
+	page, err := runEntryLookup(ctx, e, lookup.Read[entryPage]{
+		Key: query, Height: state.View.Tip.Header.Height,
+		Run: func(reader *receiptstore.Reader) (entryPage, error) { return query.readPage(s, reader, count) },
 	})
 	if err == nil {
 		err = httplimit.ChargeResponse(ctx, page.byteCount)

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/nalora/nalora/internal/gateway/lookup"
 	"github.com/nalora/nalora/internal/gateway/receiptstore"
 	"github.com/nalora/nalora/protocol"
 )
@@ -55,7 +56,7 @@ type entryPage struct {
 
 // readPage returns 1 to count entries.
 func (q pageQuery) readPage(s *Service, reader *receiptstore.Reader, count int) (page entryPage, _ error) {
-	reader.SetPageDeadline(time.Now().Add(coldPageTime))
+	reader.SetPageDeadline(time.Now().Add(lookup.ColdPageTime))
 	matches, err := reader.ListEntries(q.account, q.afterSequence+1, count)
 	if err != nil {
 		return page, err
@@ -65,7 +66,7 @@ func (q pageQuery) readPage(s *Service, reader *receiptstore.Reader, count int) 
 		matches, page.hasEnded = matches[:last+1], true
 	}
 	page.lastSequence = q.afterSequence + uint64(len(matches))
-	if page.proof, err = s.proveMatch(reader, matches[len(matches)-1]); err == nil {
+	if page.proof, err = s.finder.ProveMatch(reader, matches[len(matches)-1]); err == nil {
 		matches, page.byteCount = matches[:len(matches)-1], len(page.proof)
 	} else if len(matches) > 1 || !errors.Is(err, receiptstore.ErrExpired) {
 		return page, err

@@ -22,7 +22,7 @@ func TestStatementStartsAtAnEntryWhoseBlockOnlyTheChainHasDeleted(t *testing.T) 
 	pruned := chaintest.NewNode(t, f.source, chain.Config{Retention: time.Microsecond, Limits: chain.Limits{CheckpointBlocks: 2}})
 	pruned.AdvanceToTip()
 	require.Greater(t, pruned.GetFirstHeight(), paidHeight)
-	f.service.config.Chain = pruned.Chain
+	f.replaceStores(pruned.Chain, f.service.config.Receipts)
 
 	request := &api.StreamEntriesRequest{Token: f.newToken(1), StartTimeUs: int64(f.source.State.Head().Header.Time)}
 	stream, err := f.StreamEntries(f.ctx, request)

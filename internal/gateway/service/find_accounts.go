@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/gateway/apierror"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -22,26 +23,26 @@ func (s *Service) FindAccounts(ctx context.Context, request *api.FindAccountsReq
 	data := request.GetAddresses()
 	if len(data) == 0 || len(data)%addressBytes != 0 || len(data) > api.MaxRequestElements*addressBytes {
 		return nil, fmt.Errorf("%w: addresses has %d bytes, expected 1 to %d addresses of %d bytes",
-			errMalformed, len(data), api.MaxRequestElements, addressBytes)
+			apierror.ErrMalformed, len(data), api.MaxRequestElements, addressBytes)
 	}
 	addresses := make([]protocol.Address, len(data)/addressBytes)
 	for index := range addresses {
 		if err := codec.Decode(data[index*addressBytes:][:addressBytes], &addresses[index]); err != nil {
-			return nil, fmt.Errorf("%w: address %d: %w", errMalformed, index, err)
+			return nil, fmt.Errorf("%w: address %d: %w", apierror.ErrMalformed, index, err)
 		}
-		if err := s.checkShard(addresses[index].Shard); err != nil {
+		if err := s.scope.CheckShard(addresses[index].Shard); err != nil {
 			return nil, err
 		}
 	}
 	if s.waitForView(ctx, func(view *follower.View) bool { return view.Tip.Header.Height >= request.GetMinHeight() }) == nil {
-		return nil, fmt.Errorf("%w: the request needs height %d", errNotCaughtUp, request.GetMinHeight())
+		return nil, fmt.Errorf("%w: the request needs height %d", apierror.ErrNotCaughtUp, request.GetMinHeight())
 	}
 	queue, response := s.readQueue, &api.FindAccountsResponse{}
 	if len(addresses) > addressesPerCall {
 		queue = s.historyQueue
 	}
 	for chunk := range slices.Chunk(addresses, addressesPerCall) {
-		if err := queue.runWork(ctx, func() error {
+		if err := queue.RunWork(ctx, func() error {
 			exists, err := s.config.Follower.FindAccounts(ctx, chunk)
 			response.Exists = append(response.Exists, exists...)
 			return err

@@ -39,6 +39,8 @@ import (
 const (
 	testFee     = 2
 	testTimeout = time.Minute
+	// fixtureCacheBytes holds a few dozen small blocks.
+	fixtureCacheBytes = 64 << 10
 )
 
 // fixture is the API of shard 0 on a real chain, loop and server. The test plays the validators.
@@ -106,6 +108,7 @@ func newLaggingFixture(t *testing.T, changes ...func(*ledgertest.Options)) *fixt
 		Logger:          logger,
 		Registerer:      prometheus.NewRegistry(),
 		CoreCount:       2,
+		CacheBytes:      fixtureCacheBytes,
 		GetHealth:       func() *health.Summary { return cmp.Or(f.health.Load(), &fixtureHealth) },
 		FindEpochChange: func(context.Context, protocol.ShardID, uint64) *protocol.EpochChange { return nil },
 	})
@@ -141,6 +144,13 @@ func newFixture(t *testing.T, changes ...func(*ledgertest.Options)) *fixture {
 	f.isCaughtUp.Store(true)
 	f.commitTransactions()
 	return f
+}
+
+// replaceStores leaves the service no other source of the receipts so far.
+func (f *fixture) replaceStores(blocks *chain.Chain, receipts *receiptstore.Store) {
+	s := f.service
+	s.config.Chain, s.config.Receipts, s.finder.Chain, s.finder.Receipts = blocks, receipts, blocks, receipts
+	s.cache.Clear()
 }
 
 // runOnLoop returns after callback, and after the Tick that follows it.

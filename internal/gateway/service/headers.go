@@ -54,9 +54,9 @@ func (s *Service) WatchHeaders(
 
 // GetPeerCommittee implements api.GatewayServiceHandler.
 func (s *Service) GetPeerCommittee(_ context.Context, request *api.GetPeerCommitteeRequest) (*api.GetPeerCommitteeResponse, error) {
-	peerShard, err := s.parsePeerShard("peer_shard", request.GetPeerShard())
+	peerShard, err := s.scope.ParsePeerShard("peer_shard", request.GetPeerShard())
 	if err != nil {
 		return nil, err
 	}
-	return &api.GetPeerCommitteeResponse{PeerCommitteeProof: codec.Encode(provePeerCommittee(s.config.Follower.GetView(), peerShard))}, nil
+	return &api.GetPeerCommitteeResponse{PeerCommitteeProof: codec.Encode(s.config.Follower.GetView().ProvePeerCommittee(peerShard))}, nil
 }

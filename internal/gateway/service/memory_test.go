@@ -3,12 +3,14 @@ package service
 import (
 	"math"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/gateway/subscription"
+	"github.com/nalora/nalora/internal/gateway/httplimit"
+	"github.com/nalora/nalora/internal/gateway/submission"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -34,7 +36,7 @@ func TestVoidReceiptIsNotDecodedForEachTransaction(t *testing.T) {
 	}
 	f.commitTransactions(transfers...)
 	f.commitTransactions(f.signTransfer(1, 2*rangeCount+protocol.NonceWindow))
-	for index := range uint64(examinedPerMessage) {
+	for index := range uint64(submission.ExaminedPerMessage) {
 		signed = append(signed, f.signTransfer(1, 2*index+1))
 		unsigned = append(unsigned, signed[index].Sign(f.source.GetAccount(2).Key))
 	}
@@ -43,7 +45,7 @@ func TestVoidReceiptIsNotDecodedForEachTransaction(t *testing.T) {
 			for _, response := range f.submit(transactions...)() {
 				require.Equal(t, expectedRefusal, response.refusal)
 			}
-		}), uint64(examinedPerMessage*decodedBytes/2), expectedRefusal)
+		}), uint64(submission.ExaminedPerMessage*decodedBytes/2), expectedRefusal)
 	}
 }
 
@@ -57,17 +59,17 @@ func TestMalformedElementsShareTheirRefusal(t *testing.T) {
 
 func TestSeparateProofsAreSentBeforeAllAreBuilt(t *testing.T) {
 	f := newFixture(t)
-	result := f.commitTransactions(f.signTransfer(1, 1))
-	block := &subscription.Block{Height: f.appliedHeight, Receipts: result.Receipts, ReadNode: result.ReceiptTree.ReadNode}
-	outcomes := make([]subscription.Outcome, api.MaxRequestElements)
-	for index := range outcomes {
-		outcomes[index] = subscription.Outcome{Index: uint32(index), Block: block}
-	}
-	reply := f.service.newReplyStream(len(outcomes), func(_ []*api.Refusal, results []*api.ProvenReceipts) error {
-		require.LessOrEqual(t, len(results), examinedPerMessage)
-		return nil
-	})
-	reply.hasSeparateProofs = true
-	require.NoError(t, reply.sendOutcomes(f.ctx, outcomes))
-	require.Zero(t, reply.unresolvedCount)
+	transfer := f.signTransfer(1, 1)
+	ctx := httplimit.WithClient(f.ctx, new(httplimit.Client))
+	request, err := f.service.submissions.Submit(ctx, slices.Repeat([][]byte{transfer.Bytes()}, api.MaxRequestElements),
+		submission.Options{HasSeparateProofs: true, SendMessage: func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
+			require.Empty(t, refusals)
+			require.LessOrEqual(t, len(results), submission.ExaminedPerMessage)
+			return nil
+		}})
+	require.NoError(t, err)
+	defer request.Close()
+	f.commitBatches(1)
+	require.NoError(t, request.SendOutcomes(f.ctx))
+	require.True(t, request.IsDone())
 }

@@ -68,7 +68,7 @@ func (f *fixture) replaceRetentionWithArchive(commitBlocks func()) {
 	defer cancel()
 	require.Eventually(f.t, func() bool { return archive.GetReleasedHeight() >= archivedEnd }, testTimeout, time.Millisecond)
 	require.NoError(f.t, receipts.Sync())
-	f.service.config.Chain, f.service.config.Receipts = node.Chain, receipts
+	f.replaceStores(node.Chain, receipts)
 }
 
 func TestArchiveThatReplacesARetentionKeepsItsAnchorsAndReportsExpiredReceipts(t *testing.T) {

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/gateway/apierror"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
+	"github.com/nalora/nalora/internal/gateway/lookup"
 	"github.com/nalora/nalora/internal/gateway/receiptstore"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -20,7 +22,7 @@ const maxRefreshKeys = 8192
 func (s *Service) GetKeyReceipt(ctx context.Context, request *api.GetKeyReceiptRequest) (*api.GetKeyReceiptResponse, error) {
 	var key protocol.PaymentKey
 	if err := key.UnmarshalText([]byte(request.GetPaymentKey())); err != nil {
-		return nil, fmt.Errorf("%w: payment_key: %w", errMalformed, err)
+		return nil, fmt.Errorf("%w: payment_key: %w", apierror.ErrMalformed, err)
 	}
 	token, err := s.verifyToken(ctx, request.GetToken(), protocol.ScopeHistory)
 	if err != nil {
@@ -30,7 +32,7 @@ func (s *Service) GetKeyReceipt(ctx context.Context, request *api.GetKeyReceiptR
 	if err != nil {
 		return nil, err
 	}
-	proof, summary, err := s.findReceipt(ctx, state.View, receiptQuery{account: token.Address, paymentKey: key})
+	proof, summary, err := s.findReceipt(ctx, state.View, lookup.ReceiptQuery{Account: token.Address, PaymentKey: key})
 	if err != nil {
 		return nil, err
 	}
@@ -41,7 +43,7 @@ func (s *Service) GetKeyReceipt(ctx context.Context, request *api.GetKeyReceiptR
 func (s *Service) ListPaymentKeys(ctx context.Context, request *api.ListPaymentKeysRequest) (*api.ListPaymentKeysResponse, error) {
 	afterCount, count := request.GetAfterCount(), uint64(request.GetCount())
 	if count == 0 || count > api.MaxPageKeys {
-		return nil, fmt.Errorf("%w: count is %d, expected 1 to %d", errMalformed, count, api.MaxPageKeys)
+		return nil, fmt.Errorf("%w: count is %d, expected 1 to %d", apierror.ErrMalformed, count, api.MaxPageKeys)
 	}
 	token, err := s.verifyToken(ctx, request.GetToken(), protocol.ScopeHistory)
 	if err != nil {
@@ -61,7 +63,7 @@ func (s *Service) ListPaymentKeys(ctx context.Context, request *api.ListPaymentK
 		queue = s.readQueue
 	}
 	query := keyPageQuery{account: token.Address, afterCount: afterCount, count: int(count), canBeShort: request.GetAllowShortPage()}
-	keys, err := lookup[[]byte]{key: query, height: height, read: query.listKeys}.runUnary(ctx, s, queue)
+	keys, err := lookup.Read[[]byte]{Key: query, Height: height, Run: query.listKeys}.RunUnary(ctx, s.finder, queue)
 	if err == nil {
 		err = httplimit.ChargeResponse(ctx, cap(keys))
 	}
@@ -81,7 +83,7 @@ type keyPageQuery struct {
 
 func (q keyPageQuery) listKeys(reader *receiptstore.Reader) ([]byte, error) {
 	if q.canBeShort {
-		reader.SetPageDeadline(time.Now().Add(coldPageTime))
+		reader.SetPageDeadline(time.Now().Add(lookup.ColdPageTime))
 	}
 	return reader.ListKeys(q.account, q.afterCount, q.count)
 }
@@ -99,7 +101,7 @@ func (s *Service) GetTariff(context.Context, *api.GetTariffRequest) (*api.GetTar
 	view := s.config.Follower.GetView()
 	proof, isAvailable := view.Version.ProveTariff(view.Tip)
 	if !isAvailable {
-		return nil, fmt.Errorf("%w: its newest header is of protocol version 1, which commits to no tariff", errNotCaughtUp)
+		return nil, fmt.Errorf("%w: its newest header is of protocol version 1, which commits to no tariff", apierror.ErrNotCaughtUp)
 	}
 	return &api.GetTariffResponse{
 		TariffProof: codec.Encode(proof), Fee: proof.Tariff.Fee, Currency: summarizeCurrency(proof.Tariff.Currency),

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/internal/httpserver/fairshare"
+	"github.com/nalora/nalora/internal/gateway/workqueue"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -321,8 +321,7 @@ func TestPublicStatusHeadersAndPeerCommittee(t *testing.T) {
 
 func TestReadsAreShedWhileTransfersStillSettle(t *testing.T) {
 	f := newFixture(t)
-	f.service.readQueue.isShedding = func() bool { return true }
-	f.service.readQueue.slots = fairshare.NewQueue(0, 0)
+	f.service.readQueue = workqueue.New(0, func() bool { return true })
 	_, err := f.GetAccount(f.ctx, &api.GetAccountRequest{Token: f.newToken(1)})
 	requireRefusal(t, "OVERLOADED", err)
 	transfer := f.signTransfer(1, 1)

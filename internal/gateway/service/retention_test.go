@@ -24,7 +24,7 @@ func (f *fixture) applyRetention(firstHeight uint64) {
 		follower.StoreReceipts(pruned, result)
 	}
 	require.NoError(f.t, pruned.Sync())
-	f.service.config.Receipts = pruned
+	f.replaceStores(f.service.config.Chain, pruned)
 }
 
 func TestStatementStartsAtEntryThatHasExpired(t *testing.T) {

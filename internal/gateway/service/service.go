@@ -16,14 +16,19 @@ import (
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/health"
+	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/gateway/apierror"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
+	"github.com/nalora/nalora/internal/gateway/lookup"
 	"github.com/nalora/nalora/internal/gateway/receiptstore"
+	"github.com/nalora/nalora/internal/gateway/resultcache"
+	"github.com/nalora/nalora/internal/gateway/submission"
+	"github.com/nalora/nalora/internal/gateway/workqueue"
 	"github.com/nalora/nalora/internal/httpserver/fairshare"
 	"github.com/nalora/nalora/protocol"
 )
@@ -32,9 +37,10 @@ const (
 	// catchUpTimeout is how long a request waits for a height or an epoch that its client has already seen.
 	catchUpTimeout = 2 * time.Second
 	// messageCost and messageItemCost estimate the CPU time of sending a message, and of each header or proof in it.
-	messageCost      = 100 * time.Microsecond
-	messageItemCost  = 30 * time.Microsecond
-	errorLogInterval = time.Second
+	messageCost     = 100 * time.Microsecond
+	messageItemCost = 30 * time.Microsecond
+	// congestedVerifyDelay is the queueing delay of signature checks at which reads are shed.
+	congestedVerifyDelay = 250 * time.Millisecond
 	// maxRequestFields leaves room for the fields that a newer client adds to a full list.
 	maxRequestFields = api.MaxRequestElements + 64
 )
@@ -49,6 +55,7 @@ type Config struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	CoreCount  int
+	CacheBytes int // The memory for the newest results.
 	// GetHealth returns the gateway's newest summary.
 	GetHealth func() *health.Summary
 	// FetchCredit returns the encoded proof of the credit of a cross-shard debit.
@@ -63,21 +70,21 @@ type Service struct {
 	config      Config
 	network     protocol.NetworkID
 	metrics     *metrics
-	errorLog    rate.Sometimes
+	scope       apierror.ShardScope
+	errors      *apierror.Converter
+	finder      *lookup.Finder
+	cache       *resultcache.Cache
+	submissions *submission.Service
 	errorWriter *connect.ErrorWriter
 
 	// Work queues keep each kind of work from taking the cores that block execution and admission need.
-	readQueue      *workQueue // Account reads and lookups.
-	historyQueue   *workQueue // Pages of statements, and chains that are not cached.
-	retryQueue     *workQueue // Transactions that the state does not admit, and credits of the past.
-	coldJobs       *coldJobs  // Lookups that wait for the cold store.
-	signatureQueue *workQueue // Batches of clients without recent results.
+	readQueue    *workqueue.Queue // Account reads and lookups.
+	historyQueue *workqueue.Queue // Pages of statements, and chains that are not cached.
 
 	heldRequests *fairshare.Pool // The single requests that wait through a stall.
 	heldCount    atomic.Uint64   // Of all requests that have been held.
 	watches      *fairshare.Pool // The requests to single.WatchPath.
 	singleTimers sharedTimers
-	headerProof  atomic.Pointer[cachedHeaderProof]
 
 	chains    *chainCache
 	status    statusCache
@@ -91,24 +98,40 @@ func New(config Config) *Service {
 	s := &Service{
 		instanceID: rand.Text(),
 		config:     config, network: config.Genesis.ComputeNetworkID(), metrics: newMetrics(config.Registerer),
-		errorLog: rate.Sometimes{Interval: errorLogInterval}, errorWriter: connect.NewErrorWriter(),
-		retryQueue:     newWorkQueue(width, func() bool { return false }),
-		signatureQueue: newWorkQueue(width, func() bool { return false }),
-		heldRequests:   fairshare.NewPool(maxHeldRequests, singleLifetime), // No lease of it is idle.
-		watches:        fairshare.NewPool(maxWatches, singleLifetime),
-		chains:         newChainCache(config.Chain),
-		accounts:       newAccountWatcher(config.CoreCount),
-		startedAt:      time.Now(),
+		scope:  apierror.ShardScope{Shard: config.Shard, ShardCount: len(config.Genesis.Shards)},
+		errors: apierror.NewConverter(config.Logger, config.Registerer), errorWriter: connect.NewErrorWriter(),
+		heldRequests: fairshare.NewPool(maxHeldRequests, singleLifetime), // No lease of it is idle.
+		watches:      fairshare.NewPool(maxWatches, singleLifetime),
+		chains:       newChainCache(config.Chain),
+		accounts:     newAccountWatcher(config.CoreCount),
+		startedAt:    time.Now(),
 	}
 	config.Chain.OnCommit(s.accounts.handleCommit)
-	s.coldJobs = newColdJobs(s.isCongested)
-	s.readQueue = newWorkQueue(width, s.isCongested)
-	s.historyQueue = newWorkQueue(width, s.isCongested)
+	s.cache = resultcache.New(config.CacheBytes)
+	config.Chain.OnCommit(func(_ time.Time, results []*ledger.Result, _ *protocol.CertifiedHeader) {
+		for _, result := range results {
+			s.cache.Add(&result.Version.Header, result.Receipts, result.ReceiptTree.ReadNode)
+		}
+	})
+	isNeverShedding := func() bool { return false }
+	s.finder = lookup.NewFinder(lookup.Config{
+		Chain: config.Chain, Receipts: config.Receipts, GetTip: func() *protocol.CertifiedHeader { return config.Follower.GetView().Tip },
+		RetryQueue: workqueue.New(width, isNeverShedding), IsShedding: s.isCongested,
+	})
+	s.submissions = submission.New(submission.Config{
+		Network: s.network, Scope: s.scope, Follower: config.Follower, Finder: s.finder, Cache: s.cache, Errors: s.errors,
+		SignatureQueue: workqueue.New(width, isNeverShedding), Registerer: config.Registerer,
+		FetchCredit: func(ctx context.Context, debit *protocol.Receipt) ([]byte, error) {
+			return s.config.FetchCredit(ctx, debit)
+		},
+	})
+	s.readQueue = workqueue.New(width, s.isCongested)
+	s.historyQueue = workqueue.New(width, s.isCongested)
 	return s
 }
 
 // Close ends the lookups that have outlived their requests. It must precede the closing of Config.Chain and Config.Receipts.
-func (s *Service) Close() { s.coldJobs.close() }
+func (s *Service) Close() { s.finder.Close() }
 
 // RegisterHandlers adds the API to mux.
 func (s *Service) RegisterHandlers(mux *http.ServeMux) {
@@ -163,18 +186,9 @@ func (s *Service) requireCaughtUp(next http.Handler) http.Handler {
 	})
 }
 
-// checkFollowing returns an error while a failing disk keeps the gateway from following its shard. It can then neither
-// deliver a new result nor tell that there is none.
-func (s *Service) checkFollowing() error {
-	if s.config.Receipts.CheckCapacity() != nil { // Its text names files.
-		return errNotFollowing
-	}
-	return nil
-}
-
 // WriteRefusal responds to request with refusal, in the protocol of the request.
 func (s *Service) WriteRefusal(writer http.ResponseWriter, request *http.Request, refusal *api.Refusal) {
-	s.metrics.countRefusal(refusal.GetCode(), 1)
+	s.errors.CountRefusal(refusal.GetCode(), 1)
 	if isSingleRequest(request) {
 		writeSingleRefusal(writer, refusal)
 		return
@@ -191,4 +205,9 @@ func (s *Service) waitForView(ctx context.Context, isSufficient func(*follower.V
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	return s.config.Follower.WaitForView(ctx, isSufficient)
+}
+
+// isCongested reports whether transactions are waiting for CPU time.
+func (s *Service) isCongested() bool {
+	return s.config.Follower.GetPoolStats().VerifyDelay > congestedVerifyDelay
 }

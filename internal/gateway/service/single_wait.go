@@ -11,13 +11,12 @@ import (
 	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
-	"github.com/nalora/nalora/internal/gateway/subscription"
 	"github.com/nalora/nalora/internal/httpserver/fairshare"
 	"github.com/nalora/nalora/protocol"
 )
 
 const (
-	// singleLifetime ends a wait for results with errPending. It counts from the request or its newest stall report, and is
+	// singleLifetime ends a wait for results with apierror.ErrPending. It counts from the request or its newest stall report, and is
 	// below the idle timeout of common proxies.
 	singleLifetime = 25 * time.Second
 	// maxHeldRequests bounds the requests that wait through a stall. It leaves an eighth of the connections to other clients.
@@ -86,11 +85,20 @@ type singleWait struct {
 	isReleasing           bool             // The request has lost its lease, or has got none.
 }
 
-// streamOutcomes is the outcomeStreamer of the request.
-func (w *singleWait) streamOutcomes(ctx context.Context, reply *replyStream, source *subscription.Subscription) error {
-	err := reply.flushResponses(ctx)
-	if err != nil || reply.unresolvedCount == 0 {
-		return err
+// waitingRequest is a *submission.Request.
+type waitingRequest interface {
+	IsDone() bool
+	Ready() <-chan struct{}
+	Advance(ctx context.Context) error
+	RefuseUnresolved(ctx context.Context) error
+	Close()
+}
+
+// streamOutcomes advances request until every element has a response, and closes it.
+func (w *singleWait) streamOutcomes(ctx context.Context, request waitingRequest) error {
+	defer request.Close()
+	if request.IsDone() {
+		return nil
 	}
 	defer func() {
 		if w.lease != nil {
@@ -98,20 +106,18 @@ func (w *singleWait) streamOutcomes(ctx context.Context, reply *replyStream, sou
 		}
 	}()
 	w.startedAt = time.Now()
-	err = w.reportStall(w.startedAt)
-	for err == nil && reply.unresolvedCount > 0 {
+	err := w.reportStall(w.startedAt)
+	for err == nil && !request.IsDone() {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-source.Ready():
+		case <-request.Ready():
 			if w.lease != nil { // Thousands of held requests become ready at once.
 				err = cmp.Or(httplimit.ChargeBacklog(ctx, messageCost), w.reportResumption())
 			}
 			if err == nil {
-				err = reply.sendOutcomes(ctx, source.TakeOutcomes())
+				err = request.Advance(ctx)
 			}
-		case result := <-reply.cold.results:
-			err = reply.sendColdResult(ctx, result)
 		case <-w.revoked:
 			w.isReleasing, w.revoked = true, nil
 		case <-w.timers.getChannel(w.findNextCheck(time.Now())):
@@ -120,7 +126,7 @@ func (w *singleWait) streamOutcomes(ctx context.Context, reply *replyStream, sou
 			}
 			now := time.Now()
 			if err = w.reportStall(now); !now.Before(w.findDeadline()) {
-				return reply.refuseUnresolved(ctx)
+				return request.RefuseUnresolved(ctx)
 			}
 		}
 	}

@@ -22,7 +22,6 @@ import (
 	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
-	"github.com/nalora/nalora/internal/gateway/subscription"
 	"github.com/nalora/nalora/internal/httpserver/fairshare"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -98,6 +97,19 @@ type waitResult struct {
 	isReleased  bool
 }
 
+// unresolvedRequest is a waitingRequest that records its refusal.
+type unresolvedRequest struct{ result *waitResult }
+
+func (unresolvedRequest) IsDone() bool                  { return false }
+func (unresolvedRequest) Ready() <-chan struct{}        { return nil }
+func (unresolvedRequest) Advance(context.Context) error { return nil }
+func (unresolvedRequest) Close()                        {}
+
+func (r unresolvedRequest) RefuseUnresolved(context.Context) error {
+	r.result.refusalCode = api.RefusalCode_REFUSAL_CODE_PENDING
+	return nil
+}
+
 func runWaitFixture(t *testing.T, capacity int64, test func(*testing.T, *waitFixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &waitFixture{
@@ -125,11 +137,7 @@ func (f *waitFixture) startRequest(query string) <-chan waitResult {
 				return &protocol.StallProof{}
 			},
 		}
-		reply := f.service.newReplyStream(1, func(refusals []*api.Refusal, _ []*api.ProvenReceipts) error {
-			result.refusalCode = refusals[0].GetCode()
-			return nil
-		})
-		err := wait.streamOutcomes(f.t.Context(), reply, subscription.New())
+		err := wait.streamOutcomes(f.t.Context(), unresolvedRequest{&result})
 		result.duration = time.Since(startedAt)
 		result.isReleased = errors.Is(err, errReleased) && recorder.Header().Get("Connection") == "close"
 		for message, err := single.ReadMessage(recorder.Body); err == nil && message.Stall != nil; result.reportCount++ {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/api/single"
+	"github.com/nalora/nalora/internal/gateway/apierror"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/sdk/failover"
@@ -31,8 +32,8 @@ func (s *Service) serveWatch(writer http.ResponseWriter, request *http.Request) 
 	s.metrics.countRequest(single.WatchPath)
 	height, err := strconv.ParseUint(request.URL.Query().Get(single.WatchHeightParameter), 10, 64)
 	if err != nil {
-		err = newMalformedError(single.WatchHeightParameter, err)
-		s.WriteRefusal(writer, request, api.FindRefusal(s.convertError(request.Context(), err)))
+		err = apierror.NewMalformedError(single.WatchHeightParameter, err)
+		s.WriteRefusal(writer, request, api.FindRefusal(s.errors.ConvertError(request.Context(), err)))
 		return
 	}
 	ctx, cancel := context.WithCancel(request.Context())

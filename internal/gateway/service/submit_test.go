@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/gateway/httplimit"
+	"github.com/nalora/nalora/internal/gateway/submission"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )
@@ -237,16 +239,17 @@ func TestCreditsAreStreamedBeforeAndAfterTheyArrive(t *testing.T) {
 func TestStuckReaderDelaysNeitherBlocksNorOtherClients(t *testing.T) {
 	f := newFixture(t)
 	isBlocked, finished := make(chan struct{}), make(chan error)
-	stuck := f.service.newReplyStream(2, func(_ []*api.Refusal, results []*api.ProvenReceipts) error {
-		if len(results) > 0 {
+	transactions := []*protocol.Transaction{f.signTransfer(1, 1), f.signTransfer(1, 2)}
+	ctx := httplimit.WithClient(f.ctx, new(httplimit.Client))
+	stuck, err := f.service.submissions.Submit(ctx, [][]byte{transactions[0].Bytes(), transactions[1].Bytes()}, submission.Options{
+		SendMessage: func([]*api.Refusal, []*api.ProvenReceipts) error {
 			close(isBlocked)
 			<-f.ctx.Done()
-		}
-		return f.ctx.Err()
+			return f.ctx.Err()
+		},
 	})
-	transactions := []*protocol.Transaction{f.signTransfer(1, 1), f.signTransfer(1, 2)}
-	source := f.service.config.Follower.Submit(transactions)
-	go func() { finished <- stuck.streamOutcomes(f.ctx, source, testTimeout) }()
+	require.NoError(t, err)
+	go func() { finished <- streamOutcomes(ctx, stuck, testTimeout, f.ctx.Err) }()
 	t.Cleanup(func() { require.Error(t, <-finished) })
 	body := f.receiveBatches(2)
 	f.commitTransactions(transactions[0])

@@ -1,5 +1,5 @@
 // Package subscription passes the outcomes of one request's elements from the event loop to the
-// goroutine that streams them. The loop never waits for that goroutine.
+// transport that sends them. The loop never waits for that transport.
 package subscription
 
 import (
@@ -29,16 +29,30 @@ type Outcome struct {
 // Subscription collects the outcomes of one request. Each element has at most one outcome at a time,
 // which bounds its memory.
 type Subscription struct {
-	ready    chan struct{}
-	isClosed atomic.Bool
-	staged   []Outcome // Owned by the loop.
+	ready     chan struct{}
+	onPublish func() // It can be nil.
+	isClosed  atomic.Bool
+	staged    []Outcome // Owned by the loop.
 
 	mutex     sync.Mutex
 	published []Outcome
 }
 
 // New returns an open subscription.
-func New() *Subscription { return &Subscription{ready: make(chan struct{}, 1)} }
+func New() *Subscription { return NewWithCallback(nil) }
+
+// NewWithCallback returns an open subscription. onPublish, if it is not nil, runs on the loop after outcomes were published.
+func NewWithCallback(onPublish func()) *Subscription {
+	return &Subscription{ready: make(chan struct{}, 1), onPublish: onPublish}
+}
+
+// Signal makes Ready receive a value. It is safe for concurrent use.
+func (s *Subscription) Signal() {
+	select {
+	case s.ready <- struct{}{}:
+	default:
+	}
+}
 
 // Ready receives a value after outcomes were published.
 func (s *Subscription) Ready() <-chan struct{} { return s.ready }
@@ -96,9 +110,8 @@ func (p *Publisher) Publish() {
 		}
 		target.mutex.Unlock()
 		target.staged = target.staged[:0:0]
-		select {
-		case target.ready <- struct{}{}:
-		default:
+		if target.Signal(); target.onPublish != nil && !target.isClosed.Load() {
+			target.onPublish()
 		}
 	}
 	clear(p.pending)

@@ -1,4 +1,4 @@
-package service
+package workqueue
 
 import (
 	"context"
@@ -16,23 +16,24 @@ const (
 	maxLongTasks = 128
 )
 
-// slicedQueue is a workQueue for tasks that can last seconds. They run in time slices, so that one source cannot hold every slot.
-type slicedQueue struct {
-	turns     *workQueue
+// Sliced is a Queue for tasks that can last seconds. They run in time slices, so that one source cannot hold every slot.
+type Sliced struct {
+	turns     *Queue
 	longTasks *fairshare.Pool
 }
 
-func newSlicedQueue(width int, isShedding func() bool) *slicedQueue {
-	turns := newWorkQueue(width, isShedding)
+// NewSliced is New for long tasks.
+func NewSliced(width int, isShedding func() bool) *Sliced {
+	turns := New(width, isShedding)
 	turns.maxCharge = timeSlice
-	return &slicedQueue{turns: turns, longTasks: fairshare.NewPool(maxLongTasks, 0)}
+	return &Sliced{turns: turns, longTasks: fairshare.NewPool(maxLongTasks, 0)}
 }
 
-// runTask calls task, which must call pause between its steps, on its own goroutine. If the task gets no further turn, its context ends.
-func (q *slicedQueue) runTask(ctx context.Context, source fairshare.Source, task func(ctx context.Context, pause func()) error) error {
+// RunTask calls task, which must call pause between its steps, on its own goroutine. If the task gets no further turn, its context ends.
+func (q *Sliced) RunTask(ctx context.Context, source fairshare.Source, task func(ctx context.Context, pause func()) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	lease := q.longTasks.NewLease(source, func() { cancel(errQueueBusy) })
+	lease := q.longTasks.NewLease(source, func() { cancel(ErrBusy) })
 	defer lease.Release()
 	var taskErr error
 	var turnStartedAt time.Time
@@ -42,7 +43,7 @@ func (q *slicedQueue) runTask(ctx context.Context, source fairshare.Source, task
 				return
 			}
 			if !lease.Resize(1) || !yield(struct{}{}) {
-				cancel(errQueueBusy)
+				cancel(ErrBusy)
 			}
 		})
 	})
@@ -58,11 +59,11 @@ func (q *slicedQueue) runTask(ctx context.Context, source fairshare.Source, task
 	}
 	for isPaused { // These turns have no timeout, which would discard the task's progress.
 		if q.turns.slots.RunInTurn(ctx, source, runTurn) != nil {
-			return errQueueBusy
+			return ErrBusy
 		}
 	}
-	if taskErr != nil && errors.Is(context.Cause(ctx), errQueueBusy) {
-		return errQueueBusy
+	if taskErr != nil && errors.Is(context.Cause(ctx), ErrBusy) {
+		return ErrBusy
 	}
 	return taskErr
 }

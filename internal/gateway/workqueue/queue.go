@@ -1,4 +1,5 @@
-package service
+// Package workqueue keeps each kind of a gateway's work from taking the cores that block execution and admission need.
+package workqueue
 
 import (
 	"context"
@@ -17,29 +18,29 @@ const (
 	// maxTurnCharge is far below queueBurst, because a turn that was descheduled would otherwise keep its source behind every
 	// busy one for seconds.
 	maxTurnCharge = time.Millisecond
-	// congestedVerifyDelay is the queueing delay of signature checks at which reads are shed.
-	congestedVerifyDelay = 250 * time.Millisecond
 )
 
-var errQueueBusy = errors.New("the gateway has no capacity for this request now")
+// ErrBusy means that the work got no slot in time.
+var ErrBusy = errors.New("the gateway has no capacity for this request now")
 
-// workQueue bounds the concurrency of one kind of work, and shares its time equally between the sources that wait.
-type workQueue struct {
+// Queue bounds the concurrency of one kind of work, and shares its time equally between the sources that wait.
+type Queue struct {
 	slots      *fairshare.Queue
 	isShedding func() bool // While it holds, work is refused instead of queued.
 	maxCharge  time.Duration
 }
 
-func newWorkQueue(width int, isShedding func() bool) *workQueue {
-	return &workQueue{slots: fairshare.NewQueue(width, queueBurst), isShedding: isShedding, maxCharge: maxTurnCharge}
+// New returns a queue with width slots. While isShedding holds, work is refused instead of queued.
+func New(width int, isShedding func() bool) *Queue {
+	return &Queue{slots: fairshare.NewQueue(width, queueBurst), isShedding: isShedding, maxCharge: maxTurnCharge}
 }
 
-// runWork calls work, which must not wait for a client, in the turn of the request of ctx.
-func (l *workQueue) runWork(ctx context.Context, work func() error) error {
+// RunWork calls work, which must not wait for a client, in the turn of the request of ctx.
+func (l *Queue) RunWork(ctx context.Context, work func() error) error {
 	return l.runTurn(ctx, httplimit.GetClient(ctx).SelectSource(), work)
 }
 
-func (l *workQueue) runTurn(ctx context.Context, source fairshare.Source, work func() error) (err error) {
+func (l *Queue) runTurn(ctx context.Context, source fairshare.Source, work func() error) (err error) {
 	timeout := queueTimeout
 	if l.isShedding() {
 		timeout = 0
@@ -51,12 +52,7 @@ func (l *workQueue) runTurn(ctx context.Context, source fairshare.Source, work f
 		err = work()
 		return min(time.Since(startedAt), l.maxCharge)
 	}) != nil {
-		return errQueueBusy
+		return ErrBusy
 	}
 	return err
-}
-
-// isCongested reports whether transactions are waiting for CPU time.
-func (s *Service) isCongested() bool {
-	return s.config.Follower.GetPoolStats().VerifyDelay > congestedVerifyDelay
 }

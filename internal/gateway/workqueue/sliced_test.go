@@ -1,4 +1,4 @@
-package service
+package workqueue
 
 import (
 	"context"
@@ -16,11 +16,11 @@ import (
 
 func TestEndlessLookupsOfOneSourceLeaveAnotherItsShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const stepTime = 20 * time.Millisecond
-		queue := newSlicedQueue(coldQueueWidth, func() bool { return false })
+		const stepTime, coldQueueWidth = 20 * time.Millisecond, 32
+		queue := NewSliced(coldQueueWidth, func() bool { return false })
 		var runningCount, startedCount atomic.Int64
 		runSteps := func(ctx context.Context, source uint16, stepCount int) error {
-			return queue.runTask(ctx, fairshare.Source{Index: source}, func(ctx context.Context, pause func()) error {
+			return queue.RunTask(ctx, fairshare.Source{Index: source}, func(ctx context.Context, pause func()) error {
 				assert.LessOrEqual(t, int(startedCount.Add(1)), maxLongTasks+2*coldQueueWidth)
 				defer startedCount.Add(-1)
 				for ; stepCount > 0; stepCount-- {
@@ -42,7 +42,7 @@ func TestEndlessLookupsOfOneSourceLeaveAnotherItsShare(t *testing.T) {
 			flood.Go(func() {
 				for floodContext.Err() == nil {
 					if err := runSteps(floodContext, 1, int(30*time.Second/stepTime)); floodContext.Err() == nil {
-						assert.ErrorIs(t, err, errQueueBusy)
+						assert.ErrorIs(t, err, ErrBusy)
 					}
 				}
 			})

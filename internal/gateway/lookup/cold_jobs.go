@@ -1,4 +1,4 @@
-package service
+package lookup
 
 import (
 	"context"
@@ -9,13 +9,14 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nalora/nalora/internal/gateway/receiptstore"
+	"github.com/nalora/nalora/internal/gateway/workqueue"
 	"github.com/nalora/nalora/internal/httpserver/fairshare"
 )
 
 const (
 	coldQueueWidth = 32
-	// maxOwnerJobs bounds the running jobs of one jobOwner. Its others wait in order, because with equal time slices all would end late.
-	maxOwnerJobs = 16
+	// MaxOwnerJobs bounds the running jobs of one jobOwner. Its others wait in order, because with equal time slices all would end late.
+	MaxOwnerJobs = 16
 	// Up to maxAbandonedJobs jobs or their results outlast their last request by abandonedJobLifetime. That exceeds the time in which
 	// a client tries its other gateways.
 	maxAbandonedJobs     = 128
@@ -59,7 +60,7 @@ type coldJob struct {
 // coldJobs runs the lookups that wait for the cold store. A lookup continues after its request has ended, so a client whose timeout is
 // shorter than the lookup gets the result at a later attempt.
 type coldJobs struct {
-	queue     *slicedQueue
+	queue     *workqueue.Sliced
 	abandoned *fairshare.Pool
 	ctx       context.Context
 	cancel    context.CancelFunc
@@ -72,7 +73,7 @@ type coldJobs struct {
 
 func newColdJobs(isShedding func() bool) *coldJobs {
 	c := &coldJobs{
-		queue: newSlicedQueue(coldQueueWidth, isShedding), abandoned: fairshare.NewPool(maxAbandonedJobs, abandonedJobLifetime/3),
+		queue: workqueue.NewSliced(coldQueueWidth, isShedding), abandoned: fairshare.NewPool(maxAbandonedJobs, abandonedJobLifetime/3),
 		jobs: map[any]*coldJob{}, slots: map[jobOwner]*ownerSlots{},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
@@ -98,7 +99,7 @@ func (c *coldJobs) awaitJob(ctx context.Context, request coldRequest) (*coldJob,
 			return nil, err
 		}
 		if job = c.startJob(request, releaseSlot); job == nil {
-			return nil, errQueueBusy
+			return nil, workqueue.ErrBusy
 		}
 	}
 	select {
@@ -127,7 +128,7 @@ func (c *coldJobs) acquireSlot(ctx context.Context, owner jobOwner) (releaseSlot
 	c.mutex.Lock()
 	slots := c.slots[owner]
 	if slots == nil {
-		slots = &ownerSlots{Weighted: semaphore.NewWeighted(maxOwnerJobs)}
+		slots = &ownerSlots{Weighted: semaphore.NewWeighted(MaxOwnerJobs)}
 		c.slots[owner] = slots
 	}
 	slots.userCount++
@@ -160,7 +161,7 @@ func (c *coldJobs) startJob(request coldRequest, releaseSlot func()) *coldJob {
 	c.jobs[job.key] = job
 	c.running.Go(func() {
 		defer close(job.done)
-		job.err = c.queue.runTask(ctx, job.owner.source, func(ctx context.Context, pause func()) (err error) {
+		job.err = c.queue.RunTask(ctx, job.owner.source, func(ctx context.Context, pause func()) (err error) {
 			job.result, err = job.run(ctx, pause)
 			return err
 		})

@@ -1,4 +1,4 @@
-package service
+package submission
 
 import (
 	"cmp"
@@ -6,24 +6,20 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/gateway/apierror"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
+	"github.com/nalora/nalora/internal/gateway/lookup"
 	"github.com/nalora/nalora/internal/gateway/pool"
 	"github.com/nalora/nalora/internal/gateway/receiptstore"
+	"github.com/nalora/nalora/internal/gateway/resultcache"
 	"github.com/nalora/nalora/internal/gateway/subscription"
-	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 const (
-	// submitOneTimeout is below the idle timeout of common HTTP clients and proxies.
-	submitOneTimeout = 10 * time.Second
 	// An element takes decodedElementBytes however short it is. The charge for the request's body covers that from paidElementBytes on.
 	decodedElementBytes = 320
 	paidElementBytes    = 80
@@ -31,74 +27,55 @@ const (
 	maxMalformedCauses = 16
 )
 
-var errMalformedElements = fmt.Errorf("%w: more than %d transactions are malformed", errMalformed, maxMalformedCauses)
+var errMalformedElements = fmt.Errorf("%w: more than %d transactions are malformed", apierror.ErrMalformed, maxMalformedCauses)
 
-var errUseUncertified = fmt.Errorf("%w: it lacks the certificate of the block that used the nonce or payment key", errNotCaughtUp)
+var errUseUncertified = fmt.Errorf("%w: it lacks the certificate of the block that used the nonce or payment key", apierror.ErrNotCaughtUp)
 
-// Submit implements api.GatewayServiceHandler.
-func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, stream *connect.ServerStream[api.SubmitResponse]) error {
-	return s.submitTransactions(ctx, request.GetTransactions(),
-		newHeartbeatStreamer(streamLifetime, request.GetSkipArchive()), func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
-			return stream.Send(&api.SubmitResponse{Refusals: refusals, Results: results})
-		})
-}
-
-// SubmitOne implements api.GatewayServiceHandler.
-func (s *Service) SubmitOne(ctx context.Context, request *api.SubmitOneRequest) (*api.SubmitOneResponse, error) {
-	response := &api.SubmitOneResponse{}
-	storeResponse := func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
-		if len(refusals) > 0 {
-			refusals[0].Indexes = nil
-			return refusals[0].BuildError()
-		}
-		if len(results) > 0 {
-			response.ReceiptProof = results[0].GetReceiptProof()
-		}
-		return nil
-	}
-	streamer := newHeartbeatStreamer(submitOneTimeout, false)
-	if err := s.submitTransactions(ctx, [][]byte{request.GetTransaction()}, streamer, storeResponse); err != nil {
-		return nil, err
-	}
-	var transaction protocol.Transaction
-	var proof protocol.ReceiptProof
-	err := errors.Join(codec.Decode(request.GetTransaction(), &transaction), codec.Decode(response.GetReceiptProof(), &proof))
-	if err != nil {
-		return nil, err
-	}
-	response.Receipt = summarizeReceipt(&proof.Receipts[0])
-	response.Result = string(lightclient.ClassifyReceipt(&transaction, &proof.Receipts[0]))
-	return response, nil
-}
-
-// submission is one request to admit transactions.
-type submission struct {
-	*replyStream
+// transactionList is the elements of a request to admit transactions.
+type transactionList struct {
+	Request
+	client       *httplimit.Client
 	transactions []*protocol.Transaction // Nil where an element is refused before admission.
 }
 
-func (s *Service) submitTransactions(ctx context.Context, encoded [][]byte, streamer outcomeStreamer, sendMessage messageSender) error {
-	if err := checkElementCount("transactions", len(encoded)); err != nil {
-		return err
+// Submit admits the encoded transactions, and sends the refusals of those that are invalid. It waits while the event loop has a
+// backlog of other transactions.
+func (s *Service) Submit(ctx context.Context, encoded [][]byte, options Options) (*Request, error) {
+	if err := cmp.Or(apierror.CheckElementCount("transactions", len(encoded)), s.config.Finder.CheckFollowing()); err != nil {
+		return nil, err
 	}
-	if err := s.checkFollowing(); err != nil {
-		return err
+	r := &transactionList{Request: s.newRequest(len(encoded), options), client: httplimit.GetClient(ctx)}
+	r.elements = r
+	err := r.decodeTransactions(ctx, encoded)
+	if err == nil && !r.client.TrySkipVerification(len(encoded)) {
+		err = r.verifyInQueue(ctx)
 	}
-	client := httplimit.GetClient(ctx)
-	request := &submission{replyStream: s.newReplyStream(len(encoded), sendMessage)}
-	request.needsExamination, request.examine = dependsOnState, request.examineOutcomes
-	request.observeRefusals = func(refusals []*api.Refusal) { client.RecordForgeries(countForgeries(refusals)) }
-	if err := request.decodeTransactions(ctx, encoded); err != nil {
-		return err
+	if err == nil && !r.IsDone() {
+		err = s.config.Follower.Submit(ctx, r.source, slices.Clone(r.transactions))
 	}
-	if !client.TrySkipVerification(len(encoded)) {
-		if err := request.verifyInQueue(ctx); err != nil {
-			return err
-		}
+	if err == nil {
+		err = r.flushResponses(ctx)
 	}
-	source := s.config.Follower.Submit(slices.Clone(request.transactions))
-	defer source.Close()
-	return streamer(ctx, request.replyStream, source)
+	if err != nil {
+		r.Close()
+		return nil, err
+	}
+	return &r.Request, nil
+}
+
+func (*transactionList) stopWaiting() {}
+
+func (r *transactionList) observeRefusals(refusals []*api.Refusal) {
+	r.client.RecordForgeries(countForgeries(refusals))
+}
+
+// describeCached needs no signature check, because the ID of a transaction covers its signature.
+func (r *transactionList) describeCached(index uint32) elementLookup {
+	transaction := r.transactions[index]
+	return elementLookup{
+		index: index, cacheKey: resultcache.NewTransactionKey(&transaction.Sender, transaction.PaymentKey, transaction.Nonce),
+		query: lookup.ReceiptQuery{ID: transaction.ID}, checkResult: newOwnReceiptCheck(transaction),
+	}
 }
 
 // countForgeries counts the refusals that cost a signature check and that need no funded account.
@@ -114,7 +91,7 @@ func countForgeries(refusals []*api.Refusal) (count int) {
 	return count
 }
 
-func (r *submission) decodeTransactions(ctx context.Context, encoded [][]byte) error {
+func (r *transactionList) decodeTransactions(ctx context.Context, encoded [][]byte) error {
 	s, shortCount := r.service, 0
 	for _, element := range encoded {
 		if len(element) < paidElementBytes {
@@ -128,7 +105,7 @@ func (r *submission) decodeTransactions(ctx context.Context, encoded [][]byte) e
 	}
 	r.transactions = protocol.DecodeTransactions(encoded, func(index int, err error) {
 		if len(r.refusals) < maxMalformedCauses {
-			r.refuseElement(uint32(index), newMalformedError("transaction", err))
+			r.refuseElement(uint32(index), apierror.NewMalformedError("transaction", err))
 		} else {
 			r.refuseElement(uint32(index), errMalformedElements)
 		}
@@ -137,7 +114,8 @@ func (r *submission) decodeTransactions(ctx context.Context, encoded [][]byte) e
 		if transaction == nil {
 			continue
 		}
-		err := cmp.Or(transaction.Validate(s.network, len(s.config.Genesis.Shards)), s.checkShard(transaction.Sender.Shard))
+		err := cmp.Or(transaction.Validate(s.config.Network, s.config.Scope.ShardCount),
+			s.config.Scope.CheckShard(transaction.Sender.Shard))
 		if err != nil {
 			r.refuseElement(uint32(index), err)
 			r.transactions[index] = nil
@@ -146,7 +124,7 @@ func (r *submission) decodeTransactions(ctx context.Context, encoded [][]byte) e
 	return nil
 }
 
-func (r *submission) listDecoded() (indexes []uint32) {
+func (r *transactionList) listDecoded() (indexes []uint32) {
 	for index, transaction := range r.transactions {
 		if transaction != nil {
 			indexes = append(indexes, uint32(index))
@@ -155,7 +133,7 @@ func (r *submission) listDecoded() (indexes []uint32) {
 	return indexes
 }
 
-func (r *submission) selectTransactions(indexes []uint32) []*protocol.Transaction {
+func (r *transactionList) selectTransactions(indexes []uint32) []*protocol.Transaction {
 	selected := make([]*protocol.Transaction, len(indexes))
 	for position, index := range indexes {
 		selected[position] = r.transactions[index]
@@ -164,9 +142,9 @@ func (r *submission) selectTransactions(indexes []uint32) []*protocol.Transactio
 }
 
 // verifyInQueue refuses forged transactions before they can occupy the pool and its signature checks.
-func (r *submission) verifyInQueue(ctx context.Context) error {
-	for indexes := range slices.Chunk(r.listDecoded(), examinedPerMessage) {
-		if err := r.service.signatureQueue.runWork(ctx, func() error {
+func (r *transactionList) verifyInQueue(ctx context.Context) error {
+	for indexes := range slices.Chunk(r.listDecoded(), ExaminedPerMessage) {
+		if err := r.service.config.SignatureQueue.RunWork(ctx, func() error {
 			r.refuseInvalidSignatures(indexes, func(int) error { return protocol.ErrInvalidSignature })
 			return nil
 		}); err != nil {
@@ -176,16 +154,16 @@ func (r *submission) verifyInQueue(ctx context.Context) error {
 	return nil
 }
 
-func (r *submission) refuseInvalidSignatures(indexes []uint32, getError func(position int) error) {
+func (r *transactionList) refuseInvalidSignatures(indexes []uint32, getError func(position int) error) {
 	for _, position := range protocol.FindInvalidSignatures(r.selectTransactions(indexes)) {
 		r.refuseElement(indexes[position], getError(position))
 		r.transactions[indexes[position]] = nil
 	}
 }
 
-// dependsOnState reports whether a refusal with err would tell something about the sender's account to
+// needsExamination reports whether a refusal with err would tell something about the sender's account to
 // someone without its key. The pool gives pool.ErrUndelivered only after it has checked the key and the signature.
-func dependsOnState(err error) bool {
+func (*transactionList) needsExamination(err error) bool {
 	return !errors.Is(err, pool.ErrFull) && !errors.Is(err, pool.ErrSenderLimit) && !errors.Is(err, pool.ErrUndelivered) &&
 		!errors.Is(err, pool.ErrDiskBudget) && !errors.Is(err, protocol.ErrInvalidSignature)
 }
@@ -193,13 +171,14 @@ func dependsOnState(err error) bool {
 // examineOutcomes resolves transactions that the state does not admit. A retry of executed bytes gets its
 // receipt without a signature check, because its ID covers the signature. Every other response goes only to a
 // transaction that the sender's key signed.
-func (r *submission) examineOutcomes(ctx context.Context, outcomes []subscription.Outcome) error {
+func (r *transactionList) examineOutcomes(ctx context.Context, outcomes []subscription.Outcome) error {
 	height := r.service.config.Follower.GetView().Tip.Header.Height
 	var elements []elementLookup
 	for _, outcome := range outcomes {
-		if transaction := r.transactions[outcome.Index]; mayHaveConsumer(transaction, outcome.Err) {
-			query := receiptQuery{id: transaction.ID}
-			elements = append(elements, elementLookup{outcome.Index, height, query, newOwnReceiptCheck(transaction)})
+		if mayHaveConsumer(r.transactions[outcome.Index], outcome.Err) {
+			element := r.describeCached(outcome.Index)
+			element.height = height
+			elements = append(elements, element)
 		}
 	}
 	if err := r.resolveLocally(ctx, elements, func(context.Context, elementLookup, error, bool) {}); err != nil {
@@ -212,9 +191,11 @@ func (r *submission) examineOutcomes(ctx context.Context, outcomes []subscriptio
 	elements = elements[:0]
 	for position, outcome := range outcomes {
 		transaction := r.transactions[outcome.Index]
-		element := elementLookup{outcome.Index, height, receiptQuery{
-			account: transaction.Sender, paymentKey: transaction.PaymentKey, point: transaction.KeyPoint, nonce: transaction.Nonce,
-		}, func(_ *protocol.Receipt, err error) error { return selectRefusalCause(outcome.Err, err) }}
+		element := r.describeCached(outcome.Index)
+		element.height, element.query = height, lookup.ReceiptQuery{
+			Account: transaction.Sender, PaymentKey: transaction.PaymentKey, Point: transaction.KeyPoint, Nonce: transaction.Nonce,
+		}
+		element.checkResult = func(_ *protocol.Receipt, err error) error { return selectRefusalCause(outcome.Err, err) }
 		switch {
 		case !isAuthorized[position]:
 			r.refuseWrongKey(ctx, element, outcome.Err)
@@ -224,12 +205,17 @@ func (r *submission) examineOutcomes(ctx context.Context, outcomes []subscriptio
 			r.refuseElement(outcome.Index, outcome.Err)
 		}
 	}
+	if elements, err = r.resolveFromCache(ctx, elements); err != nil {
+		return err
+	}
 	return r.resolveLocally(ctx, elements, r.refuseOrQueue)
 }
 
 // authenticateUnresolved refuses the unresolved elements of outcomes that have an invalid signature. It returns the others, and
 // whether a current key of its sender has signed each.
-func (r *submission) authenticateUnresolved(ctx context.Context, outcomes []subscription.Outcome) ([]subscription.Outcome, []bool, error) {
+func (r *transactionList) authenticateUnresolved(
+	ctx context.Context, outcomes []subscription.Outcome,
+) ([]subscription.Outcome, []bool, error) {
 	outcomes = slices.Clone(outcomes)
 	listUnresolved := func() (indexes []uint32) {
 		outcomes = slices.DeleteFunc(outcomes, func(outcome subscription.Outcome) bool { return r.isResolved[outcome.Index] })
@@ -242,7 +228,7 @@ func (r *submission) authenticateUnresolved(ctx context.Context, outcomes []subs
 	if len(indexes) == 0 {
 		return nil, nil, nil
 	}
-	err := r.service.retryQueue.runWork(ctx, func() error {
+	err := r.service.config.Finder.RetryQueue.RunWork(ctx, func() error {
 		r.refuseInvalidSignatures(indexes, func(position int) error { return pool.GetForgeryError(outcomes[position].Err) })
 		return nil
 	})
@@ -255,11 +241,11 @@ func (r *submission) authenticateUnresolved(ctx context.Context, outcomes []subs
 
 // refuseWrongKey first searches the cold store if the transaction may have executed before its key was replaced. No response shows
 // whether it does, because cause depends on the account's state.
-func (r *submission) refuseWrongKey(ctx context.Context, element elementLookup, cause error) {
-	needsColdStore := r.service.config.Receipts.HasColdStore() &&
-		(r.skipsArchive || provesUse(cause) || errors.Is(cause, ledger.ErrStalePoint))
-	if needsColdStore && r.skipsArchive {
-		httplimit.GetClient(ctx).RecordForgeries(1)
+func (r *transactionList) refuseWrongKey(ctx context.Context, element elementLookup, cause error) {
+	needsColdStore := r.service.config.Finder.Receipts.HasColdStore() &&
+		(r.options.SkipsArchive || provesUse(cause) || errors.Is(cause, ledger.ErrStalePoint))
+	if needsColdStore && r.options.SkipsArchive {
+		r.client.RecordForgeries(1)
 	}
 	element.checkResult = newOwnReceiptCheck(r.transactions[element.index])
 	r.refuseOrQueue(ctx, element, ledger.ErrWrongKey, needsColdStore)

@@ -1,10 +1,17 @@
-package service
+// Package apierror converts the errors of a gateway into the refusals that its clients see.
+package apierror
 
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/time/rate"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/core/chain"
@@ -13,16 +20,19 @@ import (
 	"github.com/nalora/nalora/internal/gateway/pool"
 	"github.com/nalora/nalora/internal/gateway/receiptstore"
 	"github.com/nalora/nalora/internal/gateway/subscription"
+	"github.com/nalora/nalora/internal/gateway/workqueue"
 	"github.com/nalora/nalora/protocol"
 )
 
+// Causes of refusals that no other package defines.
 var (
-	errMalformed    = errors.New("invalid request")
-	errTooLarge     = errors.New("request is too large")
-	errWrongShard   = errors.New("wrong shard")
-	errNotCaughtUp  = errors.New("the gateway is behind the client")
-	errNotFollowing = errors.New("the gateway has stopped following its shard until its disk accepts writes")
-	errPending      = errors.New("no result yet, repeat the request")
+	ErrMalformed      = errors.New("invalid request")
+	ErrTooLarge       = errors.New("request is too large")
+	ErrWrongShard     = errors.New("wrong shard")
+	ErrNotCaughtUp    = errors.New("the gateway is behind the client")
+	ErrNotFollowing   = errors.New("the gateway has stopped following its shard until its disk accepts writes")
+	ErrPending        = errors.New("no result yet, repeat the request")
+	ErrArchiveSkipped = errors.New("the response needs the archive, and the request has skip_archive")
 )
 
 // refusalCauses lists the errors that a client may see. The first match decides.
@@ -35,17 +45,17 @@ var refusalCauses = []struct {
 	{pool.ErrSenderLimit, api.RefusalCode_REFUSAL_CODE_SENDER_LIMIT},
 	{pool.ErrVariantLimit, api.RefusalCode_REFUSAL_CODE_SENDER_LIMIT},
 	{pool.ErrSkipped, api.RefusalCode_REFUSAL_CODE_OVERLOADED},
-	{errQueueBusy, api.RefusalCode_REFUSAL_CODE_OVERLOADED},
+	{workqueue.ErrBusy, api.RefusalCode_REFUSAL_CODE_OVERLOADED},
 	{pool.ErrUndelivered, api.RefusalCode_REFUSAL_CODE_PENDING},
-	{errPending, api.RefusalCode_REFUSAL_CODE_PENDING},
-	{errArchiveSkipped, api.RefusalCode_REFUSAL_CODE_ARCHIVE_SKIPPED},
-	{errMalformed, api.RefusalCode_REFUSAL_CODE_MALFORMED},
-	{errTooLarge, api.RefusalCode_REFUSAL_CODE_TOO_LARGE},
+	{ErrPending, api.RefusalCode_REFUSAL_CODE_PENDING},
+	{ErrArchiveSkipped, api.RefusalCode_REFUSAL_CODE_ARCHIVE_SKIPPED},
+	{ErrMalformed, api.RefusalCode_REFUSAL_CODE_MALFORMED},
+	{ErrTooLarge, api.RefusalCode_REFUSAL_CODE_TOO_LARGE},
 	{api.ErrRequestTooLarge, api.RefusalCode_REFUSAL_CODE_TOO_LARGE},
 	{api.ErrRequestMalformed, api.RefusalCode_REFUSAL_CODE_MALFORMED},
-	{errWrongShard, api.RefusalCode_REFUSAL_CODE_WRONG_SHARD},
-	{errNotCaughtUp, api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP},
-	{errNotFollowing, api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP},
+	{ErrWrongShard, api.RefusalCode_REFUSAL_CODE_WRONG_SHARD},
+	{ErrNotCaughtUp, api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP},
+	{ErrNotFollowing, api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP},
 	{follower.ErrUnavailable, api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP},
 	{protocol.ErrInvalidToken, api.RefusalCode_REFUSAL_CODE_INVALID_TOKEN},
 	{protocol.ErrWrongNetwork, api.RefusalCode_REFUSAL_CODE_WRONG_NETWORK},
@@ -72,8 +82,32 @@ var refusalCauses = []struct {
 	{subscription.ErrOtherTransfer, api.RefusalCode_REFUSAL_CODE_NOT_FOUND},
 }
 
-// buildRefusal classifies err. It logs an error without a listed cause, and keeps its text from the client.
-func (s *Service) buildRefusal(err error) *api.Refusal {
+const errorLogInterval = time.Second
+
+// Converter builds and counts the refusals of one gateway.
+type Converter struct {
+	logger   *slog.Logger
+	errorLog rate.Sometimes
+	refusals *prometheus.CounterVec
+}
+
+// NewConverter returns a converter that logs the errors without a listed cause to logger.
+func NewConverter(logger *slog.Logger, registerer prometheus.Registerer) *Converter {
+	return &Converter{
+		logger: logger, errorLog: rate.Sometimes{Interval: errorLogInterval},
+		refusals: promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
+			Name: "nalora_gateway_refusals_total", Help: "Refused requests and refused elements of requests.",
+		}, []string{"code"}),
+	}
+}
+
+// CountRefusal records count refused requests or elements.
+func (c *Converter) CountRefusal(code api.RefusalCode, count int) {
+	c.refusals.WithLabelValues(code.FormatName()).Add(float64(count))
+}
+
+// BuildRefusal classifies err. It logs an error without a listed cause, and keeps its text from the client.
+func (c *Converter) BuildRefusal(err error) *api.Refusal {
 	for _, cause := range refusalCauses {
 		if errors.Is(err, cause.err) {
 			refusal := api.NewRefusal(cause.code, "%s", err)
@@ -83,48 +117,24 @@ func (s *Service) buildRefusal(err error) *api.Refusal {
 			return refusal
 		}
 	}
-	s.errorLog.Do(func() { s.config.Logger.Error("request failed", "error", err) })
+	c.errorLog.Do(func() { c.logger.Error("request failed", "error", err) })
 	return api.NewRefusal(api.RefusalCode_REFUSAL_CODE_INTERNAL, "the gateway failed; its log has the cause")
 }
 
-// convertError returns err as a Connect error with a refusal, unless it is nil or concerns the connection.
-func (s *Service) convertError(ctx context.Context, err error) error {
+// ConvertError returns err as a Connect error with a refusal, unless it is nil or concerns the connection.
+func (c *Converter) ConvertError(ctx context.Context, err error) error {
 	_, isConnectErr := errors.AsType[*connect.Error](err)
 	if err != nil && ctx.Err() != nil {
 		// The cause is the client's disconnection or deadline, or the refusal with which the limiter revoked the request.
 		if refusal := api.FindRefusal(context.Cause(ctx)); refusal != nil {
-			s.metrics.countRefusal(refusal.GetCode(), 1)
+			c.CountRefusal(refusal.GetCode(), 1)
 		}
 		return context.Cause(ctx)
 	}
 	if err == nil || isConnectErr {
 		return err
 	}
-	refusal := s.buildRefusal(err)
-	s.metrics.countRefusal(refusal.GetCode(), 1)
+	refusal := c.BuildRefusal(err)
+	c.CountRefusal(refusal.GetCode(), 1)
 	return refusal.BuildError()
-}
-
-// refusalInterceptor applies convertError to every method, and counts the requests.
-type refusalInterceptor struct {
-	service *Service
-}
-
-func (i refusalInterceptor) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		i.service.metrics.countRequest(request.Spec().Procedure)
-		response, err := next(ctx, request)
-		return response, i.service.convertError(ctx, err)
-	}
-}
-
-func (i refusalInterceptor) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
-	return func(ctx context.Context, stream connect.StreamingHandlerConn) error {
-		i.service.metrics.countRequest(stream.Spec().Procedure)
-		return i.service.convertError(ctx, next(ctx, stream))
-	}
-}
-
-func (refusalInterceptor) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
-	return next
 }

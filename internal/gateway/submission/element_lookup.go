@@ -1,4 +1,4 @@
-package service
+package submission
 
 import (
 	"context"
@@ -7,8 +7,12 @@ import (
 	"slices"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/gateway/apierror"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
+	"github.com/nalora/nalora/internal/gateway/lookup"
 	"github.com/nalora/nalora/internal/gateway/receiptstore"
+	"github.com/nalora/nalora/internal/gateway/resultcache"
+	"github.com/nalora/nalora/internal/gateway/workqueue"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -18,18 +22,17 @@ const (
 	startedLookupBytes = 8 << 10
 )
 
-var errArchiveSkipped = errors.New("the response needs the archive, and the request has skip_archive")
-
-// elementLookup resolves one element of a replyStream with a stored receipt.
+// elementLookup resolves one element of a Request with a stored receipt.
 type elementLookup struct {
-	index  uint32
-	height uint64
-	query  receiptQuery
+	index    uint32
+	height   uint64
+	query    lookup.ReceiptQuery
+	cacheKey resultcache.Key
 	// checkResult takes the result of query, and returns nil if receipt resolves the element, or else the reason to refuse it.
 	checkResult func(receipt *protocol.Receipt, err error) error
 }
 
-// coldElements are the elements of a replyStream that wait for the cold store.
+// coldElements are the elements of a Request that wait for the cold store.
 type coldElements struct {
 	queued       []elementLookup
 	startedCount int
@@ -47,9 +50,9 @@ type failureHandler func(ctx context.Context, element elementLookup, err error, 
 
 // resolveLocally looks elements up in the gateway's own receipts. They must have the same height. A receipt is held only during
 // the turn that proves it.
-func (r *replyStream) resolveLocally(ctx context.Context, elements []elementLookup, handleFailure failureHandler) error {
+func (r *Request) resolveLocally(ctx context.Context, elements []elementLookup, handleFailure failureHandler) error {
 	for len(elements) > 0 {
-		if err := r.service.retryQueue.runWork(ctx, func() error {
+		if err := r.service.config.Finder.RetryQueue.RunWork(ctx, func() error {
 			elements = elements[r.resolveInTurn(ctx, elements, handleFailure):]
 			return nil
 		}); err != nil {
@@ -60,12 +63,12 @@ func (r *replyStream) resolveLocally(ctx context.Context, elements []elementLook
 }
 
 // resolveInTurn returns the number of elements that it has handled with one Reader.
-func (r *replyStream) resolveInTurn(ctx context.Context, elements []elementLookup, handleFailure failureHandler) (count int) {
-	reader := r.service.config.Receipts.NewReader(elements[0].height)
+func (r *Request) resolveInTurn(ctx context.Context, elements []elementLookup, handleFailure failureHandler) (count int) {
+	reader := r.service.config.Finder.Receipts.NewReader(elements[0].height)
 	matches, positionsByHeight := make([]receiptstore.Match, len(elements)), map[uint64][]int{}
 	for ; count < len(elements) && !reader.IsFull(); count++ {
 		element := elements[count]
-		match, err := element.query.findMatch(reader)
+		match, err := element.query.FindMatch(reader)
 		if err = element.checkResult(match.Receipt, err); err != nil {
 			handleFailure(ctx, element, err, reader.NeedsColdStore(err))
 		} else {
@@ -78,7 +81,7 @@ func (r *replyStream) resolveInTurn(ctx context.Context, elements []elementLooku
 			for offset, position := range positions {
 				indexes[offset], blockMatches[offset] = elements[position].index, matches[position]
 			}
-			proven, err := r.service.proveMatches(reader, blockMatches, indexes)
+			proven, err := r.service.config.Finder.ProveMatches(reader, blockMatches, indexes)
 			if err == nil {
 				r.addResult(ctx, proven)
 				continue
@@ -92,51 +95,56 @@ func (r *replyStream) resolveInTurn(ctx context.Context, elements []elementLooku
 }
 
 // refuseOrQueue is the failureHandler of an element's last local lookup.
-func (r *replyStream) refuseOrQueue(ctx context.Context, element elementLookup, err error, needsColdStore bool) {
+func (r *Request) refuseOrQueue(ctx context.Context, element elementLookup, err error, needsColdStore bool) {
 	switch {
 	case !needsColdStore:
 		r.refuseElement(element.index, err)
-	case r.skipsArchive:
-		r.refuseElement(element.index, errArchiveSkipped)
+	case r.options.SkipsArchive:
+		r.refuseElement(element.index, apierror.ErrArchiveSkipped)
 	case httplimit.ChargeMemory(ctx, queuedLookupBytes) != nil:
-		r.refuseElement(element.index, errPending)
+		r.refuseElement(element.index, apierror.ErrPending)
 	default:
 		r.cold.queued = append(r.cold.queued, element)
 	}
 }
 
-// startColdLookups starts queued lookups, whose results the owner of the stream passes to sendColdResult. They end with ctx.
-func (r *replyStream) startColdLookups(ctx context.Context) {
-	s, cold, isBatch := r.service, &r.cold, len(r.isResolved) > 1
-	for ; len(cold.queued) > 0 && cold.startedCount < maxOwnerJobs; cold.queued = cold.queued[1:] {
+// startColdLookups starts queued lookups, whose results addColdResults takes. They end with ctx.
+func (r *Request) startColdLookups(ctx context.Context) {
+	finder, cold, isBatch := r.service.config.Finder, &r.cold, len(r.isResolved) > 1
+	for ; len(cold.queued) > 0 && cold.startedCount < lookup.MaxOwnerJobs; cold.queued = cold.queued[1:] {
 		element := cold.queued[0]
 		if httplimit.ChargeMemory(ctx, startedLookupBytes) != nil {
-			r.refuseElement(element.index, errPending)
+			r.refuseElement(element.index, apierror.ErrPending)
 			continue
 		}
 		if cold.startedCount++; cold.results == nil {
-			cold.results = make(chan coldResult, maxOwnerJobs)
+			cold.results = make(chan coldResult, lookup.MaxOwnerJobs)
 		}
 		go func(results chan<- coldResult) {
-			proven, err := s.newReceiptLookup(element.height, element.query).runCold(ctx, s, isBatch)
-			if errors.Is(err, errQueueBusy) || httplimit.ChargeMemory(ctx, cap(proven.proof)) != nil {
-				results <- coldResult{index: element.index, err: errPending} // The element may have executed.
+			defer r.source.Signal()
+			proven, err := finder.NewReceiptRead(element.height, element.query).RunCold(ctx, finder, isBatch)
+			if errors.Is(err, workqueue.ErrBusy) || httplimit.ChargeMemory(ctx, cap(proven.Proof)) != nil {
+				results <- coldResult{index: element.index, err: apierror.ErrPending} // The element may have executed.
 			} else {
-				results <- coldResult{index: element.index, proof: proven.proof, err: element.checkResult(&proven.receipt, err)}
+				results <- coldResult{index: element.index, proof: proven.Proof, err: element.checkResult(&proven.Receipt, err)}
 			}
 		}(cold.results)
 	}
 }
 
-func (r *replyStream) sendColdResult(ctx context.Context, result coldResult) error {
-	httplimit.RefundMemory(ctx, startedLookupBytes+cap(result.proof))
-	if r.cold.startedCount--; ctx.Err() != nil {
-		return ctx.Err()
-	} else if result.err != nil {
-		r.refuseElement(result.index, result.err)
-	} else {
-		r.addResult(ctx, &api.ProvenReceipts{ReceiptProof: result.proof, Indexes: []uint32{result.index}, ReceiptPositions: []uint32{0}})
+func (r *Request) addColdResults(ctx context.Context) error {
+	for len(r.cold.results) > 0 {
+		result := <-r.cold.results
+		httplimit.RefundMemory(ctx, startedLookupBytes+cap(result.proof))
+		if r.cold.startedCount--; ctx.Err() != nil {
+			return ctx.Err()
+		} else if result.err != nil {
+			r.refuseElement(result.index, result.err)
+		} else {
+			r.addResult(ctx, &api.ProvenReceipts{
+				ReceiptProof: result.proof, Indexes: []uint32{result.index}, ReceiptPositions: []uint32{0},
+			})
+		}
 	}
-	r.startColdLookups(ctx)
-	return r.flushResponses(ctx)
+	return nil
 }
