@@ -2,13 +2,15 @@
 GOLANGCI_LINT ?= go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 BUF ?= go run github.com/bufbuild/buf/cmd/buf@v1.75.0
 
+BASE ?= origin/main
 FUZZ_TIME ?= 10s
 PROMISE_SEED ?= 1
 RELEASE_PLATFORMS ?= $(shell go env GOOS)/$(shell go env GOARCH)
 
 WITH_TOOLS = PATH="$(CURDIR)/.tools/bin:$$PATH"
 
-.PHONY: build docs web node test test-sweeps test-external known-issues race mutations fuzz lint format cross-compile release check-generated check-install check-upgrade check-promises clean
+.PHONY: build docs web node tools check test test-sweeps test-model test-external known-issues race race-build race-packages race-networks \
+	mutations client-mutations fuzz lint format cross-compile release check-generated check-install check-upgrade check-promises clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -19,9 +21,16 @@ test:
 	go test -short -vet=off -timeout 30m $$(go list ./... | grep -v '/cmd/nalora-bench$$')
 	go test -short -vet=off -timeout 30m ./cmd/nalora-bench
 
-# The simulator's tests, with the long sweeps that -short leaves out, and the recovery model's exhaustive searches.
+# Checks the packages that differ from BASE, and those that import them.
+check:
+	GOLANGCI_LINT='$(GOLANGCI_LINT)' scripts/check-change $(BASE)
+
+# The simulator's tests, with the long sweeps that -short leaves out.
 test-sweeps:
 	go test -timeout 30m ./internal/verification/simulation
+
+# The recovery model's exhaustive searches.
+test-model:
 	go test -timeout 30m -run NoReachableState ./internal/core/consensus/recoverymodel -states 22000000
 
 # The tests that run a browser, Node.js or another program have the build tag `external`, and names that begin with TestExternal.
@@ -37,6 +46,11 @@ known-issues: web/node_modules
 	scripts/fetch-tools chromium
 	$(WITH_TOOLS) scripts/run-known-issues
 
+# Every program that a target needs, so that targets can then run concurrently.
+tools: web/node_modules
+	go mod download
+	scripts/fetch-tools chromium curl promtool python3-cryptography ssh-add ssh-agent ssh-keygen weed xz
+
 node:
 	@scripts/fetch-tools node
 
@@ -51,13 +65,27 @@ web: web/node_modules
 # The tests that run networks in real time have timeouts, which `make test` enforces. Instrumented nodes take four times the CPU time,
 # so here only a race, a panic or a hang fails those tests. The simulator runs each network in one goroutine, and is left out.
 REAL_TIME_PACKAGES = cmd/nalora-bench internal/cli internal/gateway
-race:
-	scripts/check-races -short -timeout 60m $$(go list ./... | grep -v -e '/simulation$$' $(REAL_TIME_PACKAGES:%=-e '/%$$'))
-	scripts/check-races --ignore-assertions -short -timeout 30m -parallel 2 $(REAL_TIME_PACKAGES:%=./%)
+RACE_PACKAGES = $$(go list ./... | grep -v -e '/simulation$$' $(REAL_TIME_PACKAGES:%=-e '/%$$'))
+race: race-packages race-networks
 
-# Builds the simulator or the proxies' fault test with each seeded bug, and expects it to fail.
+race-packages:
+	scripts/check-races $(RACE_PACKAGES)
+
+race-networks:
+	scripts/check-races --networks $(REAL_TIME_PACKAGES:%=./%)
+
+# Fills the build cache for `make race`.
+race-build:
+	go test -race -vet=off -run '^$$' -exec true $(RACE_PACKAGES) $(REAL_TIME_PACKAGES:%=./%) >/dev/null
+
+# Builds the simulator with each seeded bug, and expects it to fail.
+MUTATION_TEST = go test -count=1 -timeout 0 -v -parallel 5 ./internal/verification/simulation -mutation-seeds 20000
 mutations:
-	go test -count=1 -timeout 0 -v -run MutationsAreCaught ./internal/verification/simulation -mutation-seeds 20000
+	$(MUTATION_TEST) -run '^Test(Scenario)?MutationsAreCaught$$'
+
+# The same for the proxies' fault test, which runs in real time.
+client-mutations:
+	$(MUTATION_TEST) -run '^TestClientMutationsAreCaught$$'
 
 # Runs each fuzz target for FUZZ_TIME. `make test` runs only their seed inputs.
 fuzz:

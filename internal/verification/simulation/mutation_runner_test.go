@@ -22,7 +22,7 @@ import (
 var mutationSeeds = flag.String("mutation-seeds", "", "run TestMutationsAreCaught with at most this many seeds per mutation")
 
 // coresPerMutation bounds one mutation's compiler and seeds. Several mutations run at once, because a build is mostly sequential.
-const coresPerMutation = 4
+const coresPerMutation = 8
 
 // mutateSource returns the absolute path of the mutation's file, and its content with the bug.
 func (m mutation) mutateSource(t *testing.T) (path string, mutated []byte) {
