@@ -9,8 +9,9 @@ RELEASE_PLATFORMS ?= $(shell go env GOOS)/$(shell go env GOARCH)
 
 WITH_TOOLS = PATH="$(CURDIR)/.tools/bin:$$PATH"
 
-.PHONY: build docs web node tools check test test-sweeps test-model test-external known-issues race race-build race-packages race-networks \
-	mutations client-mutations fuzz lint format cross-compile release check-generated check-install check-upgrade check-promises clean
+.PHONY: build docs web node tools check test test-sweeps test-model test-external known-issues race \
+	race-build race-core race-packages race-networks mutations client-mutations fuzz lint format cross-compile release \
+	check-generated check-install check-upgrade check-promises clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -65,8 +66,11 @@ web: web/node_modules
 # The tests that run networks in real time have timeouts, which `make test` enforces. Instrumented nodes take four times the CPU time,
 # so here only a race, a panic or a hang fails those tests. The simulator runs each network in one goroutine, and is left out.
 REAL_TIME_PACKAGES = cmd/nalora-bench internal/cli internal/gateway
-RACE_PACKAGES = $$(go list ./... | grep -v -e '/simulation$$' $(REAL_TIME_PACKAGES:%=-e '/%$$'))
-race: race-packages race-networks
+RACE_PACKAGES = $$(go list ./... | grep -v -e /internal/core/ -e '/simulation$$' $(REAL_TIME_PACKAGES:%=-e '/%$$'))
+race: race-core race-packages race-networks
+
+race-core:
+	scripts/check-races ./internal/core/...
 
 race-packages:
 	scripts/check-races $(RACE_PACKAGES)
@@ -74,7 +78,7 @@ race-packages:
 race-networks:
 	scripts/check-races --networks $(REAL_TIME_PACKAGES:%=./%)
 
-# Fills the build cache for `make race`.
+# Fills the build cache for race-packages and race-networks.
 race-build:
 	go test -race -vet=off -run '^$$' -exec true $(RACE_PACKAGES) $(REAL_TIME_PACKAGES:%=./%) >/dev/null
 
