@@ -1365,7 +1365,9 @@ type FindAccountsRequest struct {
 	// 1 to 4,096 values of protocol.Address, of 22 bytes each, concatenated.
 	Addresses []byte `protobuf:"bytes,1,opt,name=addresses,proto3" json:"addresses,omitempty"`
 	// The gateway waits up to 2 s until it has reached this height.
-	MinHeight     uint64 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	MinHeight uint64 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	// Optionally a protocol.PublicKey of 32 bytes, with exactly one address.
+	Key           []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1414,10 +1416,19 @@ func (x *FindAccountsRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *FindAccountsRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 type FindAccountsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One byte for each address: 1 if it has an account, and otherwise 0.
-	Exists        []byte `protobuf:"bytes,1,opt,name=exists,proto3" json:"exists,omitempty"`
+	Exists []byte `protobuf:"bytes,1,opt,name=exists,proto3" json:"exists,omitempty"`
+	// Whether the request's key is the current key of its address.
+	HasKey        bool `protobuf:"varint,2,opt,name=has_key,json=hasKey,proto3" json:"has_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1457,6 +1468,13 @@ func (x *FindAccountsResponse) GetExists() []byte {
 		return x.Exists
 	}
 	return nil
+}
+
+func (x *FindAccountsResponse) GetHasKey() bool {
+	if x != nil {
+		return x.HasKey
+	}
+	return false
 }
 
 type GetAccountRequest struct {
@@ -2815,13 +2833,15 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"min_height\x18\x04 \x01(\x04R\tminHeight\x12(\n" +
 	"\x10allow_short_page\x18\x05 \x01(\bR\x0eallowShortPage\"<\n" +
 	"\x17ListPaymentKeysResponse\x12!\n" +
-	"\fpayment_keys\x18\x01 \x01(\fR\vpaymentKeys\"R\n" +
+	"\fpayment_keys\x18\x01 \x01(\fR\vpaymentKeys\"d\n" +
 	"\x13FindAccountsRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x01(\fR\taddresses\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x02 \x01(\x04R\tminHeight\".\n" +
+	"min_height\x18\x02 \x01(\x04R\tminHeight\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\"G\n" +
 	"\x14FindAccountsResponse\x12\x16\n" +
-	"\x06exists\x18\x01 \x01(\fR\x06exists\"u\n" +
+	"\x06exists\x18\x01 \x01(\fR\x06exists\x12\x17\n" +
+	"\ahas_key\x18\x02 \x01(\bR\x06hasKey\"u\n" +
 	"\x11GetAccountRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12+\n" +
 	"\x11checkpoint_height\x18\x02 \x01(\x04R\x10checkpointHeight\x12\x1d\n" +

@@ -848,6 +848,8 @@ type FindAccountsRequest struct {
 	Addresses []byte `protobuf:"bytes,1,opt,name=addresses,proto3" json:"addresses,omitempty"`
 	// The gateway waits up to 2 s until it has reached this height.
 	MinHeight uint64 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"minHeight,omitempty"`
+	// Optionally a protocol.PublicKey of 32 bytes, with exactly one address.
+	Key []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 }
 
 func (x *FindAccountsRequest) Reset() {
@@ -870,10 +872,19 @@ func (x *FindAccountsRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *FindAccountsRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 type FindAccountsResponse struct {
 	unknownFields []byte
 	// One byte for each address: 1 if it has an account, and otherwise 0.
 	Exists []byte `protobuf:"bytes,1,opt,name=exists,proto3" json:"exists,omitempty"`
+	// Whether the request's key is the current key of its address.
+	HasKey bool `protobuf:"varint,2,opt,name=has_key,json=hasKey,proto3" json:"hasKey,omitempty"`
 }
 
 func (x *FindAccountsResponse) Reset() {
@@ -887,6 +898,13 @@ func (x *FindAccountsResponse) GetExists() []byte {
 		return x.Exists
 	}
 	return nil
+}
+
+func (x *FindAccountsResponse) GetHasKey() bool {
+	if x != nil {
+		return x.HasKey
+	}
+	return false
 }
 
 type GetAccountRequest struct {
@@ -2697,6 +2715,11 @@ func (m *FindAccountsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.Key) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Key)
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.MinHeight != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MinHeight))
 		i--
@@ -2738,6 +2761,11 @@ func (m *FindAccountsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.HasKey {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.HasKey)
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Exists) > 0 {
 		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Exists)
@@ -4034,6 +4062,7 @@ func (m *FindAccountsRequest) SizeVT() (n int) {
 	_ = l
 	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Addresses)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MinHeight)
+	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Key)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4045,6 +4074,7 @@ func (m *FindAccountsResponse) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Exists)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.HasKey)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5768,6 +5798,14 @@ func (m *FindAccountsRequest) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Key", wireType)
+			}
+			m.Key, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.Key, dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -5817,6 +5855,16 @@ func (m *FindAccountsResponse) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasKey", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.HasKey = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

@@ -8,7 +8,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 const (
@@ -21,9 +24,8 @@ const (
 var (
 	// ErrRequestExpired means that the account has not paid a request, and that its shard has certified a time after the expiry.
 	ErrRequestExpired = errors.New("the payment request has expired")
-	// ErrUnverifiedSigner means that a request lacks protocol.PaymentRequest.HasAddressKey.
-	ErrUnverifiedSigner = errors.New("the request is not signed by the first key of the payee's address, " +
-		"so either the payee has rotated its key or somebody else has made the request")
+	// ErrUnverifiedSigner means that Client.IsRequestSignedByPayee is false.
+	ErrUnverifiedSigner = errors.New("the request is not signed by the payee's key: somebody else has made it, or that key was replaced")
 )
 
 // RequestTerms describe a new payment request.
@@ -83,6 +85,23 @@ func (n *Network) verifyRequest(request *protocol.PaymentRequest) error {
 	return request.Verify(n.ID, len(n.Genesis.Shards))
 }
 
+// IsRequestSignedByPayee reports whether the key of a verified request is the first or the current one of its payee. The first one
+// needs no I/O. No proof discloses another account's current key, so for that it takes a gateway's statement.
+func (c *Client) IsRequestSignedByPayee(ctx context.Context, request *protocol.PaymentRequest) (bool, error) {
+	if request.HasAddressKey() {
+		return true, nil
+	}
+	header, err := c.GetHeader(ctx, request.Payee.Shard)
+	if err != nil {
+		return false, err
+	}
+	query := &api.FindAccountsRequest{Addresses: codec.Encode(&request.Payee), Key: request.Key[:], MinHeight: header.Height}
+	return lightclient.Query(ctx, c.verifier, request.Payee.Shard, func(ctx context.Context, source *lightclient.Gateway) (bool, error) {
+		response, err := getService(source).FindAccounts(ctx, query)
+		return response.GetHasKey(), convertError(err)
+	})
+}
+
 // RequestPaymentOptions configure PayRequest. The zero value is valid.
 type RequestPaymentOptions struct {
 	MaxFee *uint64 // As in Payment.
@@ -96,9 +115,6 @@ type RequestPaymentOptions struct {
 func (a *Account) PayRequest(ctx context.Context, request *protocol.PaymentRequest, options RequestPaymentOptions) (Result, error) {
 	if err := a.client.network.verifyRequest(request); err != nil {
 		return newRefusedCall(err)
-	}
-	if !request.HasAddressKey() && !options.AcceptsUnverifiedSigner {
-		return newRefusedCall(ErrUnverifiedSigner)
 	}
 	if request.Payee == a.config.Address {
 		return newRefusedCall(fmt.Errorf("%w: this account is its payee", protocol.ErrInvalidRequest))
@@ -120,6 +136,11 @@ func (a *Account) PayRequest(ctx context.Context, request *protocol.PaymentReque
 			return previous, nil // No other device has paid since this call's attempt failed.
 		case attempt.isExpired:
 			return newRefusedCall(fmt.Errorf("%w at %s", ErrRequestExpired, expiresAt.Time().Format(time.RFC3339)))
+		}
+		if attempt.paid == nil && !options.AcceptsUnverifiedSigner {
+			if isSignedByPayee, err := a.client.IsRequestSignedByPayee(ctx, request); err != nil || !isSignedByPayee {
+				return newRefusedCall(cmp.Or(err, ErrUnverifiedSigner))
+			}
 		}
 		// Repeated calls within a minute have equal terms, and so share one pending transfer.
 		validUntil := a.client.estimateBlockTime(a.config.Address.Shard).Add(DefaultValidity).Time().Truncate(time.Minute)

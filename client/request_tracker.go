@@ -34,6 +34,8 @@ const (
 // RequestStatus is the verified state of a payment request.
 type RequestStatus struct {
 	State RequestState
+	// IsSignedByPayee is false if the request may be somebody else's: see Client.IsRequestSignedByPayee.
+	IsSignedByPayee bool
 	// Payment is the first credit with the request's payment reference and exactly its amount, or nil. A payer gets its own debit.
 	Payment *protocol.Receipt
 	// OtherPayments are the payee's other credits with that reference: another amount, or a second payer. They are due for a refund.
@@ -77,6 +79,12 @@ func (t *RequestTracker) readStatus(
 	if err := t.account.client.network.verifyRequest(request); err != nil {
 		return nil, err
 	}
+	isSignedByPayee := request.Payee == t.account.config.Address && request.Key == t.account.config.Signer.PublicKey()
+	if !isSignedByPayee {
+		if isSignedByPayee, err = t.account.client.IsRequestSignedByPayee(ctx, request); err != nil {
+			return nil, err
+		}
+	}
 	search := &creditSearch{request: request, reference: request.FormatPaymentReference(), end: request.IssuedAt}
 	readOnce := func(notBefore time.Time) (*RequestStatus, error) { return t.continueSearch(ctx, search, notBefore) }
 	if request.Payee != t.account.config.Address {
@@ -90,6 +98,9 @@ func (t *RequestTracker) readStatus(
 		if next, nextErr := readOnce(notBefore); nextErr == nil || ctx.Err() == nil {
 			status, err = next, nextErr
 		}
+	}
+	if err == nil {
+		status.IsSignedByPayee = isSignedByPayee
 	}
 	return status, err
 }

@@ -28,8 +28,9 @@ The request carries a verified block time, so that the payee's search starts the
 ## What the signature cannot show
 
 An account's hash covers its key and its balance together, so no proof shows a stranger the current key. A payer can verify only the first key, from which the address derives.
-Accepting any key would let anybody alter a request and sign it again, and refusing all others would exclude every firm that has rotated. So another key needs the payer's consent.
-A leaf that commits to the key separately would remove that consent.
+Accepting any key would let anybody alter a request and sign it again. The first version asked the payer's consent for every other key, which would have trained the customers of each firm
+that has rotated to give it. So a gateway now states whether the key is current. A lying gateway gains little, because the money still reaches the address that the payer sees. A leaf
+that commits to the key separately would replace that statement with a proof.
 
 ## Webhooks
 

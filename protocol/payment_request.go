@@ -92,8 +92,7 @@ func NamesRequest(reference []byte) bool {
 	return end >= len(requestMarker) && string(reference[end-len(requestMarker):end]) == requestMarker
 }
 
-// HasAddressKey reports whether Key is the one from which the payee's address derives. Only then does the signature
-// show a payer who made the request, because no proof discloses another account's current key.
+// HasAddressKey reports whether Key is the one from which the payee's address derives.
 func (r *PaymentRequest) HasAddressKey() bool { return NewAddress(r.Payee.Shard, r.Key) == r.Payee }
 
 // ValidateContent checks the fields that do not depend on a network or a signature.

@@ -56,9 +56,6 @@ func newWalletRequestCommand(flags *walletFlags) *cobra.Command {
 			}
 			command.PrintErr(code, "Requesting ", formatRequest(run.readCurrency(ctx), request), ".\n")
 		}
-		if !request.HasAddressKey() {
-			command.PrintErrln("This wallet's key is not the first one of its address, so payers must accept an unverified signer.")
-		}
 		if err := printResult(command, jsonview.NewPaymentRequest(request, nil), "%s", request); err != nil || !*shouldWait {
 			return err
 		}
@@ -116,7 +113,7 @@ func reportRequestStatus(ctx context.Context, run walletRun, request *protocol.P
 		return err
 	}
 	text := fmt.Sprintf("%s: %s", status.State, formatRequest(currency, request))
-	if !request.HasAddressKey() && request.Key != run.publicKey {
+	if !status.IsSignedByPayee {
 		text += "\nunverified signer " + request.Key.String()
 	}
 	if status.Payment != nil {
@@ -155,7 +152,7 @@ func newWalletPayRequestCommand(flags *walletFlags) *cobra.Command {
 	var options client.RequestPaymentOptions
 	getMaxFee := addMaxFeeFlag(command)
 	command.Flags().BoolVar(&options.AcceptsUnverifiedSigner, acceptSignerFlag, false,
-		"pay although the signer is not the first key of the payee's address")
+		"pay although the signer is neither the first nor the current key of the payee")
 	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) error {
 		request, err := run.client.GetNetwork().ParseRequest(run.arguments[0])
 		if err != nil {

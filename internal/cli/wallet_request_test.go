@@ -98,7 +98,7 @@ func TestRequestExpiryAndSigner(t *testing.T) {
 	user.createWallet("shop.key", "1")
 	_, payer := openDevnetAccount(t, network)
 	shopClient, shop := openDevnetAccount(t, &runningDevnet{Network: network.Network, Wallet: user.joinPath("shop.key")})
-	ctx, tracker := t.Context(), shop.NewRequestTracker()
+	ctx := t.Context()
 	createRequest := func(account *client.Account, validFor time.Duration) *protocol.PaymentRequest {
 		request, err := account.CreateRequest(ctx, client.RequestTerms{Amount: 5, ValidFor: validFor})
 		require.NoError(t, err)
@@ -122,13 +122,25 @@ func TestRequestExpiryAndSigner(t *testing.T) {
 	user.requireFailure("pass --accept-unverified-signer", "wallet", "pay-request", foreignLink, "5")
 	user.runCommand("wallet", "pay-request", foreignLink, "5", "--accept-unverified-signer")
 
+	require.Equal(t, false, user.runJSON("wallet", "request-status", foreignLink, "--wallet", "shop.key")["signer_verified"])
+
+	rotation := protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: otherKey.PublicKey()})
+	rotated, err := shop.ExecuteOperation(ctx, rotation)
+	require.NoError(t, err)
+	require.Equal(t, client.StatusSettled, rotated.Status)
+	shop = shopClient.OpenAccount(client.AccountConfig{Address: shop.GetAddress(), Signer: otherKey})
+	require.Equal(t, true, user.runJSON("wallet", "request-status", foreignLink)["signer_verified"])
+	user.runCommand("wallet", "pay-request", createRequest(shop, 0).String(), "5")
+
 	stalledRequest, validators := createRequest(shop, 0), []string{"validator-1-0", "validator-1-1"}
 	user.signalNodes(network, syscall.SIGSTOP, validators...)
 	user.requireFailure("debited", "wallet", "pay-request", stalledRequest.String(), "5", "--timeout", "2s")
 	user.signalNodes(network, syscall.SIGCONT, validators...)
 	user.runCommand("wallet", "pay-request", stalledRequest.String(), "5")
-	status, err = tracker.AwaitStatus(ctx, stalledRequest)
+	status, err = shop.NewRequestTracker().AwaitStatus(ctx, stalledRequest)
 	require.NoError(t, err)
 	require.Equal(t, client.RequestPaid, status.State)
-	require.Equal(t, "15", user.readBalance("shop.key"))
+	balance, err := shop.GetBalance(ctx)
+	require.NoError(t, err)
+	require.EqualValues(t, 20, balance.Account.Balance)
 }

@@ -20,3 +20,12 @@ func (f *Follower) FindAccounts(ctx context.Context, addresses []protocol.Addres
 	}
 	return exists, nil
 }
+
+// HasKey reports whether key is the current key of address under the newest view.
+func (f *Follower) HasKey(ctx context.Context, address protocol.Address, key protocol.PublicKey) (bool, error) {
+	var account protocol.Account
+	if _, err := f.readState(ctx, func() { account = f.config.Chain.State().GetAccountKeys(address) }); err != nil {
+		return false, err
+	}
+	return account.HasKey(key), nil
+}

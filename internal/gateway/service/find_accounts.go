@@ -34,6 +34,11 @@ func (s *Service) FindAccounts(ctx context.Context, request *api.FindAccountsReq
 			return nil, err
 		}
 	}
+	var key protocol.PublicKey
+	if len(request.GetKey()) > 0 && (len(addresses) != 1 || codec.Decode(request.GetKey(), &key) != nil) {
+		return nil, fmt.Errorf("%w: key has %d bytes for %d addresses, expected %d bytes for one address",
+			apierror.ErrMalformed, len(request.GetKey()), len(addresses), len(key))
+	}
 	if s.waitForView(ctx, func(view *follower.View) bool { return view.Tip.Header.Height >= request.GetMinHeight() }) == nil {
 		return nil, fmt.Errorf("%w: the request needs height %d", apierror.ErrNotCaughtUp, request.GetMinHeight())
 	}
@@ -45,6 +50,9 @@ func (s *Service) FindAccounts(ctx context.Context, request *api.FindAccountsReq
 		if err := queue.RunWork(ctx, func() error {
 			exists, err := s.config.Follower.FindAccounts(ctx, chunk)
 			response.Exists = append(response.Exists, exists...)
+			if err == nil && len(request.GetKey()) > 0 {
+				response.HasKey, err = s.config.Follower.HasKey(ctx, chunk[0], key)
+			}
 			return err
 		}); err != nil {
 			return nil, err

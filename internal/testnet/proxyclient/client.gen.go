@@ -166,7 +166,7 @@ type PaymentRequest struct {
 	Reference        *string `json:"reference,omitempty"`
 	RequestId        string  `json:"request_id"`
 
-	// SignerVerified The first key of the payee's address has signed it.
+	// SignerVerified The first or the current key of the payee has signed it.
 	SignerVerified bool                `json:"signer_verified"`
 	State          PaymentRequestState `json:"state"`
 }

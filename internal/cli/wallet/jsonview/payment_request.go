@@ -27,12 +27,12 @@ func NewPaymentRequest(request *protocol.PaymentRequest, status *client.RequestS
 	output := PaymentRequest{
 		RequestID: request.ComputeID(), Link: request.String(), Payee: request.Payee, Amount: request.Amount, Reference: request.Reference,
 		PaymentReference: request.FormatPaymentReference(), ExpiresAt: request.ExpiresAt.Time(),
-		IsSignerVerified: request.HasAddressKey(), State: client.RequestOpen,
+		IsSignerVerified: true, State: client.RequestOpen,
 	}
 	if status == nil {
 		return output
 	}
-	if output.State = status.State; status.Payment != nil {
+	if output.State, output.IsSignerVerified = status.State, status.IsSignedByPayee; status.Payment != nil {
 		output.Payment = new(NewEntry(status.Payment))
 	}
 	for _, credit := range status.OtherPayments {

@@ -315,7 +315,7 @@ components:
         reference: {type: string}
         payment_reference: {type: string, description: The reference of the entry that pays it.}
         expires_at: {type: string, format: date-time}
-        signer_verified: {type: boolean, description: The first key of the payee's address has signed it.}
+        signer_verified: {type: boolean, description: The first or the current key of the payee has signed it.}
         state: {type: string, enum: [open, paid, expired]}
         payment: {$ref: "#/components/schemas/Entry"}
         other_payments:
