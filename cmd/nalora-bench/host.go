@@ -12,7 +12,6 @@ import (
 
 	"github.com/nalora/nalora/internal/verification/benchmark"
 	"github.com/nalora/nalora/internal/verification/benchmark/host"
-	"github.com/nalora/nalora/internal/verification/benchmark/record"
 )
 
 func newHostCommand() *cobra.Command {
@@ -22,7 +21,7 @@ func newHostCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "host SCENARIO.toml --inventory FILE --name HOST --start TIME --data DIRECTORY --output DIRECTORY", Args: cobra.ExactArgs(1),
 		Short: "Run this host's processes of a scenario on several machines",
-		Long: "Run this host's processes of a scenario on several machines, and write HOST.record for the merge command.\n" +
+		Long: "Run this host's processes of a scenario on several machines, and write its records for the merge command.\n" +
 			"After a crash or power loss, the same command restarts the host's nodes and continues its record.",
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			if options.Start, err = parseStartTime(startText); err != nil {
@@ -47,11 +46,8 @@ func newHostCommand() *cobra.Command {
 				return err
 			}
 			options.DataDirectory = filepath.Join(options.DataDirectory, runName)
-			hostRecord, err := host.Run(command.Context(), *options)
-			if err != nil {
-				return err
-			}
-			return record.WriteFile(filepath.Join(options.OutputDirectory, options.HostName+record.FileExtension), hostRecord)
+			options.RecordDirectory = options.OutputDirectory
+			return host.Run(command.Context(), *options)
 		},
 	}
 	flags.register(command)

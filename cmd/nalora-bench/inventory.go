@@ -22,7 +22,7 @@ func newInventoryCommand() *cobra.Command {
 		Use: "inventory SCENARIO.toml --hosts FILE --output FILE", Args: cobra.ExactArgs(1),
 		Short: "Assign the processes of a scenario to a list of hosts",
 		RunE: func(command *cobra.Command, arguments []string) error {
-			s, err := benchmark.ReadFile(arguments[0], flags.overrides)
+			s, schedule, err := flags.readScenario(arguments[0])
 			if err != nil {
 				return err
 			}
@@ -34,7 +34,7 @@ func newInventoryCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("%s: %w", hostsPath, err)
 			}
-			inventory, err := benchmark.AssignProcesses(s, machines, firstPort)
+			inventory, err := benchmark.AssignProcesses(s, machines, schedule.CountLoadProcesses(), firstPort)
 			if err != nil {
 				return fmt.Errorf("%s: %w", hostsPath, err)
 			}

@@ -3,16 +3,13 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/internal/verification/benchmark"
 	"github.com/nalora/nalora/internal/verification/benchmark/history"
-	"github.com/nalora/nalora/internal/verification/benchmark/record"
 	"github.com/nalora/nalora/internal/verification/benchmark/report"
 	"github.com/nalora/nalora/internal/verification/benchmark/workload"
 )
@@ -32,14 +29,10 @@ func newMergeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			hosts, err := readRecords(arguments[1:], inventory.ComputeFingerprint(s))
-			if err != nil {
-				return err
-			}
 			if err := os.MkdirAll(outputDirectory, 0o750); err != nil {
 				return err
 			}
-			return checkRecords(command, s, schedule, inventory, hosts, outputDirectory)
+			return checkRecords(command, s, schedule, inventory, arguments[1:], outputDirectory)
 		},
 	}
 	flags.register(command)
@@ -48,39 +41,14 @@ func newMergeCommand() *cobra.Command {
 	return command
 }
 
-// readRecords reads every record under paths. Of two copies of one host's record it keeps the later path's.
-func readRecords(paths []string, fingerprint string) (hosts []*record.Host, err error) {
-	for _, root := range paths {
-		err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() || filepath.Ext(path) != record.FileExtension {
-				return err
-			}
-			host, err := record.ReadFile(path)
-			if err != nil {
-				return err
-			}
-			if host.Fingerprint != fingerprint {
-				return fmt.Errorf("record %s is from another scenario or inventory, or from other --set values", path)
-			}
-			isEarlierCopy := func(other *record.Host) bool { return other.Name == host.Name && other.Start == host.Start }
-			hosts = append(slices.DeleteFunc(hosts, isEarlierCopy), host)
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return hosts, nil
-}
-
 var errUndecided = errors.New("the run violates no promise, but leaves one undecided")
 
 // checkRecords writes the output files and the summary. It returns an error unless the run passed.
 func checkRecords(
 	command *cobra.Command, s *benchmark.Scenario, schedule *workload.Schedule,
-	inventory *benchmark.Inventory, hosts []*record.Host, outputDirectory string,
+	inventory *benchmark.Inventory, recordPaths []string, outputDirectory string,
 ) error {
-	merged, err := history.Merge(s, schedule, inventory, hosts)
+	merged, err := history.Merge(s, schedule, inventory, recordPaths)
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/nalora/nalora/internal/verification/benchmark"
 	"github.com/nalora/nalora/internal/verification/benchmark/host"
-	"github.com/nalora/nalora/internal/verification/benchmark/record"
 	"github.com/nalora/nalora/internal/verification/benchmark/report"
 )
 
@@ -63,7 +62,7 @@ func newRunCommand() *cobra.Command {
 			if options.Scenario, options.Schedule, err = flags.readScenario(arguments[0]); err != nil {
 				return err
 			}
-			options.Inventory = benchmark.NewLocalInventory(options.Scenario)
+			options.Inventory = benchmark.NewLocalInventory(options.Scenario, options.Schedule.CountLoadProcesses())
 			options.HostName = options.Inventory.Hosts[0].Name
 			if err := flags.completeOptions(command); err != nil {
 				return err
@@ -77,16 +76,15 @@ func newRunCommand() *cobra.Command {
 			if options.DataDirectory, err = os.MkdirTemp(options.OutputDirectory, "network-"); err != nil {
 				return err
 			}
-			options.JournalDirectory = options.DataDirectory
+			options.JournalDirectory, options.RecordDirectory = options.DataDirectory, options.DataDirectory
 			if !keepsData {
 				defer func() { err = errors.Join(err, os.RemoveAll(options.DataDirectory)) }()
 			}
-			hostRecord, err := host.Run(command.Context(), *options)
-			if err != nil {
+			if err := host.Run(command.Context(), *options); err != nil {
 				return err
 			}
-			return checkRecords(command, options.Scenario, options.Schedule,
-				options.Inventory, []*record.Host{hostRecord}, options.OutputDirectory)
+			return checkRecords(command, options.Scenario, options.Schedule, options.Inventory, []string{options.RecordDirectory},
+				options.OutputDirectory)
 		},
 	}
 	flags.register(command)

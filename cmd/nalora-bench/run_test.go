@@ -283,7 +283,9 @@ processes = ["validator-%[1]d-0", "validator-%[1]d-1", "validator-%[1]d-2", "val
 	assert.Positive(t, result.ByzantineMessages["probe_flood"])
 
 	assert.ErrorContains(t, execute("merge", directory, "--set", "seed=2"), "another scenario")
-	assert.ErrorContains(t, execute("merge", filepath.Join(directory, "host0.record")), "load-1")
+	require.NoError(t, os.Remove(filepath.Join(directory, "load-1.record")))
+	require.ErrorIs(t, execute("merge", directory), errUndecided)
+	assert.True(t, readReport(t, directory).Loads[1].IsLost)
 	lateHost := []string{"--name", "host0", "--start", "1900000000", "--data", t.TempDir()}
 	assert.ErrorContains(t, execute("host", lateHost...), "--history")
 	assert.ErrorContains(t, execute("host", append(lateHost, "--history", historyPath)...), "another scenario, inventory or start time")

@@ -9,12 +9,11 @@ import (
 )
 
 const (
-	readBufferBytes = 64 << 10
+	// A read buffer doubles between these sizes whenever a read fills it, so that an idle connection holds little memory.
+	minReadBufferBytes, maxReadBufferBytes = 2 << 10, 64 << 10
 	// maxQueuedBytes applies per direction. A full queue blocks the sender.
 	maxQueuedBytes = 16 << 20
 )
-
-var readBufferPool = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
 
 // wrapConn returns a connection that delays every byte to and from connection, without limiting throughput to one write per delay.
 func (d Dialer) wrapConn(connection net.Conn) net.Conn {
@@ -61,13 +60,15 @@ func (c *delayedConn) Close() error {
 
 func (c *delayedConn) receiveChunks() {
 	defer c.inbound.closeQueue()
-	buffer := readBufferPool.Get().(*[readBufferBytes]byte)
-	defer readBufferPool.Put(buffer)
+	buffer := make([]byte, minReadBufferBytes)
 	for {
-		count, err := c.Conn.Read(buffer[:])
+		count, err := c.Conn.Read(buffer)
 		c.inbound.pushChunk(buffer[:count])
 		if err != nil {
 			return
+		}
+		if count == len(buffer) && count < maxReadBufferBytes {
+			buffer = make([]byte, 2*count)
 		}
 	}
 }

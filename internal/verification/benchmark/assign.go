@@ -50,8 +50,8 @@ func ParseMachines(text []byte) (machines []Machine, err error) {
 }
 
 // AssignProcesses spreads the processes of s over machines in proportion to their cores. Each machine
-// that lists the role load or wallets gets one such process.
-func AssignProcesses(s *Scenario, machines []Machine, firstPort int) (*Inventory, error) {
+// that lists the role wallets gets one such process, and those that list load share at least minLoadCount equally.
+func AssignProcesses(s *Scenario, machines []Machine, minLoadCount, firstPort int) (*Inventory, error) {
 	inventory := newDefaultInventory()
 	inventory.Version = inventoryVersion
 	machinesByRole := map[Role][]int{}
@@ -65,11 +65,14 @@ func AssignProcesses(s *Scenario, machines []Machine, firstPort int) (*Inventory
 		}
 	}
 	processes := s.ListNodes()
-	defaultCounts := map[Role]int{RoleLoad: max(1, int(math.Ceil(s.Load.Rate/transfersPerLoadCore))), RoleWallets: min(1, len(s.Wakes))}
+	counts := map[Role]int{
+		RoleLoad:    cmp.Or(s.Load.Processes, countLoadProcesses(s, minLoadCount, len(machinesByRole[RoleLoad]))),
+		RoleWallets: cmp.Or(len(machinesByRole[RoleWallets]), min(1, len(s.Wakes))),
+	}
 	for _, role := range []Role{RoleLoad, RoleWallets} {
-		for index := range cmp.Or(len(machinesByRole[role]), defaultCounts[role]) {
-			if process := (Process{Role: role, Index: index}); len(machinesByRole[role]) > 0 {
-				host := &inventory.Hosts[machinesByRole[role][index]]
+		for index := range counts[role] {
+			if process, listed := (Process{Role: role, Index: index}), machinesByRole[role]; len(listed) > 0 {
+				host := &inventory.Hosts[listed[index%len(listed)]]
 				host.Processes = append(host.Processes, process)
 			} else {
 				processes = append(processes, process)
@@ -92,6 +95,13 @@ func AssignProcesses(s *Scenario, machines []Machine, firstPort int) (*Inventory
 		host.Processes = append(host.Processes, process)
 	}
 	return inventory, inventory.validate(s)
+}
+
+func countLoadProcesses(s *Scenario, minLoadCount, machineCount int) int {
+	if machineCount == 0 {
+		return max(minLoadCount, int(math.Ceil(s.Load.Rate/transfersPerLoadCore)))
+	}
+	return (minLoadCount + machineCount - 1) / machineCount * machineCount
 }
 
 // listEligibleMachines returns the indexes of the machines that list the role of process, or else of those that

@@ -22,7 +22,7 @@ const (
 	inventoryVersion = 1
 	// PortsPerNode is the number of consecutive ports of a node: peer links, admin, API, and the proxy of a FaultFalsify.
 	PortsPerNode     = 4
-	maxLoadProcesses = 1 << 16
+	maxLoadProcesses = 1 << 12
 )
 
 // hostNamePattern keeps a host's name usable as a file name.
@@ -53,8 +53,11 @@ func newDefaultInventory() *Inventory {
 }
 
 // NewLocalInventory returns the inventory of a run on one machine.
-func NewLocalInventory(s *Scenario) *Inventory {
-	processes := append(s.ListNodes(), Process{Role: RoleLoad})
+func NewLocalInventory(s *Scenario, loadCount int) *Inventory {
+	processes := s.ListNodes()
+	for index := range loadCount {
+		processes = append(processes, Process{Role: RoleLoad, Index: index})
+	}
 	if len(s.Wakes) > 0 {
 		processes = append(processes, Process{Role: RoleWallets})
 	}
@@ -90,6 +93,8 @@ func (i *Inventory) validate(s *Scenario) error {
 			isAssigned[process] = true
 		}
 	}
+	checker.require(s.Load.Processes == 0 || s.Load.Processes == i.CountProcesses(RoleLoad), "host.processes",
+		"it has %d load processes, and load.processes is %d", i.CountProcesses(RoleLoad), s.Load.Processes)
 	required := s.ListNodes()
 	for role, minimum := range map[Role]int{RoleLoad: 1, RoleWallets: min(1, len(s.Wakes))} {
 		requireRange(checker, "host.processes: count of "+string(role), i.CountProcesses(role), minimum, maxLoadProcesses)

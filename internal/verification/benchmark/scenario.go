@@ -96,6 +96,8 @@ type Load struct {
 	BalanceReadRate float64 `toml:"balance_read_rate" json:"balance_read_rate"`
 	KeyedShare      float64 `toml:"keyed_share" json:"keyed_share,omitempty"`
 	ReferenceBytes  int     `toml:"reference_bytes" json:"reference_bytes,omitempty"`
+	// Processes is the number of load processes. With 0, the rate and the waiting phones determine it.
+	Processes int `toml:"processes" json:"processes,omitempty"`
 	// FirmClients gives each firm its own SDK client and connections. Otherwise a region's firms share one with its wallets.
 	FirmClients bool `toml:"firm_clients" json:"firm_clients"`
 	// PhoneShare is the share of wallets' transfers that are each sent by a new client, over new connections.

@@ -80,6 +80,7 @@ func TestErrorsNameTheKey(t *testing.T) {
 		"fault.0.type=delay":                        "fault.0.delay",
 		"fault.0.type=throttle":                     "fault.0.cpu_share: expected 0.01 to 1",
 		"fault.0.cpu_share=0.5":                     "only type",
+		"fault.0.loads=[0]":                         "expected indexes below load.processes",
 		"fault.0.validators=[4]":                    "fault.0.validators",
 		"fault.0.validators=[1, 1]":                 "is repeated",
 		"fault.0.shards=[]":                         "fault.0.shards",
@@ -111,7 +112,7 @@ func TestAssignmentFollowsCoresAndRoles(t *testing.T) {
 	s := parseScenario(t)
 	machines, err := benchmark.ParseMachines([]byte("# name cores roles\r\nsmall 2\nlarge 6\n\nedge 4 gateway, load\n"))
 	require.NoError(t, err)
-	inventory, err := benchmark.AssignProcesses(s, machines, 7400)
+	inventory, err := benchmark.AssignProcesses(s, machines, 1, 7400)
 	require.NoError(t, err)
 	for name, expectedCount := range map[string]int{"small": 2, "large": 6, "edge": 7} {
 		assert.Len(t, inventory.FindHost(name).Processes, expectedCount, name)
@@ -140,7 +141,7 @@ func TestInvalidHostListsAreRefused(t *testing.T) {
 	} {
 		machines, err := benchmark.ParseMachines([]byte(text))
 		if err == nil {
-			_, err = benchmark.AssignProcesses(parseScenario(t), machines, 7400)
+			_, err = benchmark.AssignProcesses(parseScenario(t), machines, 1, 7400)
 		}
 		assert.ErrorContains(t, err, expectedText, text)
 	}

@@ -29,6 +29,13 @@ const (
 	maxExamples    = 10
 )
 
+// Causes of an undecided fact, besides a load process.
+const (
+	causeBacklog    = "backlog, faulty gateway or losses"
+	causeUnfinished = "unfinished transfer"
+	causeUnread     = "unread balance"
+)
+
 // Verdict is the result of checking one promise.
 type Verdict struct {
 	Held       bool     `json:"held"`
@@ -38,6 +45,10 @@ type Verdict struct {
 	// Undecided counts the facts that miss the promise for a cause that it may not cover, or whose outcome is unknown.
 	Undecided      int64  `json:"undecided"`
 	FirstUndecided string `json:"first_undecided,omitempty"`
+	// UndecidedCauses divides Undecided by the load process that was slow or lost, and by the other causes.
+	UndecidedCauses map[string]int64 `json:"undecided_causes,omitempty"`
+	// InexactFacts counts the balances that held only within the range which transfers without a known result leave.
+	InexactFacts int64 `json:"inexact_facts,omitempty"`
 }
 
 // fails counts one fact, and reports whether it is a violation, which the caller then describes.
@@ -54,21 +65,45 @@ func (v *Verdict) addViolation(format string, arguments ...any) {
 	}
 }
 
-func (v *Verdict) addUndecided(format string, arguments ...any) {
+func (v *Verdict) addUndecided(cause, format string, arguments ...any) {
+	v.UndecidedCauses[cause]++
 	if v.Undecided++; v.Undecided == 1 {
 		v.FirstUndecided = fmt.Sprintf(format, arguments...)
 	}
 }
 
-// checkWait counts one wait. It is undecided if it exceeds bound by at most allowance, and a violation beyond that.
-func (v *Verdict) checkWait(waitMicros int64, bound, allowance time.Duration, describeWait func() string) {
-	switch {
-	case !v.fails(waitMicros <= bound.Microseconds()):
-	case waitMicros <= (bound + allowance).Microseconds():
-		v.addUndecided("%s; the bound is %s, and a backlog, a faulty gateway or losses can explain %s more",
-			describeWait(), bound, allowance)
-	default:
+// addUnobserved counts one fact that lacks the row at index.
+func (v *Verdict) addUnobserved(h *history.History, index int) {
+	v.Facts++
+	process := h.GetLoad(index).GetProcess()
+	v.addUndecided(process.String(), "row %d: %s left no record, or did not submit it before the end", index, process)
+}
+
+// checkWait counts one wait of the row at index. It is undecided if it exceeds bound by at most allowance and the time that the
+// row lost to its own load process, and a violation beyond that.
+func (v *Verdict) checkWait(
+	h *history.History, index int, wait history.Interval, bound, allowance time.Duration, describeWait func() string,
+) {
+	excessMicros := wait.ComputeLength() - bound.Microseconds()
+	if !v.fails(excessMicros <= 0) {
+		return
+	}
+	switch loadMicros := h.MeasureLoadDelay(index, wait); {
+	case excessMicros > allowance.Microseconds()+loadMicros:
 		v.addViolation("%s; the bound is %s, with an allowance of %s", describeWait(), bound, allowance)
+	case excessMicros <= loadMicros || excessMicros > allowance.Microseconds():
+		process := h.GetLoad(index).GetProcess()
+		v.addUndecided(
+			process.String(),
+			"%s; the bound is %s, and %s delayed it by %s",
+			describeWait(),
+			bound,
+			process,
+			formatMicros(loadMicros),
+		)
+	default:
+		v.addUndecided(causeBacklog, "%s; the bound is %s, and a backlog, a faulty gateway or losses can explain %s more",
+			describeWait(), bound, allowance)
 	}
 }
 
@@ -76,7 +111,7 @@ func (v *Verdict) checkWait(waitMicros int64, bound, allowance time.Duration, de
 func CheckPromises(h *history.History) map[string]*Verdict {
 	verdicts := map[string]*Verdict{}
 	for _, tag := range Tags {
-		verdicts[tag] = &Verdict{Held: true}
+		verdicts[tag] = &Verdict{Held: true, UndecidedCauses: map[string]int64{}}
 	}
 	ledger, queues := newLedger(h), buildQueues(h)
 	checkFinality(h, verdicts[Finality])

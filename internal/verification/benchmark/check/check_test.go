@@ -39,6 +39,7 @@ func deleteBlocks(h *history.History, shard int, beginMicros, endMicros int64) {
 }
 
 func TestDoctoredHistoriesFail(t *testing.T) {
+	backgrounds := map[string]func(*history.History){"alone": func(*history.History) {}, "beside faulty loads": addFaultyLoads}
 	for _, test := range []struct {
 		name, tag, expectedText string
 		doctor                  func(h *history.History)
@@ -73,7 +74,6 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 
 		{"credit twice", check.ExactlyOnce, "account 1 changed", func(h *history.History) { h.FinalBalances[1].BalanceChange += 20 }},
 		{"one unit lost", check.ExactlyOnce, "account 0 changed", func(h *history.History) { h.FinalBalances[0].BalanceChange-- }},
-		{"missing balance", check.ExactlyOnce, "account 0 has no", func(h *history.History) { h.FinalBalances = h.FinalBalances[1:] }},
 		{
 			"debit reported as refused", check.ExactlyOnce, "was debited", func(h *history.History) {
 				h.Outcomes[ideal.RowIntoStall].Result = record.ResultRefused
@@ -129,7 +129,7 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		},
 		{"late resumption", check.Liveness, "from 20s", func(h *history.History) { deleteBlocks(h, 1, ideal.StallEnd, 23*ideal.Second) }},
 		{
-			"shard that never certifies again", check.Liveness, "to 40s", func(h *history.History) {
+			"shard that never certifies again", check.Liveness, "certified nothing from 36.02s to 4", func(h *history.History) {
 				deleteBlocks(h, 0, 36*ideal.Second, 2*ideal.End)
 			},
 		},
@@ -183,14 +183,17 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 			h.Outcomes[ideal.RowSameShard].FinalMicros = 7*ideal.Second + 1000
 		}},
 	} {
-		t.Run(test.name, func(t *testing.T) {
-			h := ideal.New(t)
-			test.doctor(h)
-			h.Analyze()
-			verdict := check.CheckPromises(h)[test.tag]
-			require.False(t, verdict.Held)
-			assert.Contains(t, verdict.Examples[0], test.expectedText)
-		})
+		for background, addLoads := range backgrounds {
+			t.Run(test.name+" "+background, func(t *testing.T) {
+				h := ideal.New(t)
+				addLoads(h)
+				test.doctor(h)
+				h.Analyze()
+				verdict := check.CheckPromises(h)[test.tag]
+				require.False(t, verdict.Held)
+				assert.Contains(t, verdict.Examples[0], test.expectedText)
+			})
+		}
 	}
 }
 

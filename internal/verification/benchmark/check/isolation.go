@@ -38,39 +38,60 @@ func checkIsolation(h *history.History, queues []queue, verdict *Verdict) {
 	}
 	for index := range h.Rows {
 		source, destination := h.GetRoute(index)
-		linkDelay, allowance := computeLinkDelay(h, index)
-		scheduled, maxSilence := h.Rows[index].OffsetMicros, maxRouteSilence+linkDelay+allowance
-		window := history.Interval{
-			BeginMicros: scheduled - recoveryTime.Microseconds(),
-			EndMicros:   scheduled + maxSilence.Microseconds(),
+		isDisturbed := func(window history.Interval) bool {
+			return slices.ContainsFunc(disturbances[source], window.Overlaps) ||
+				slices.ContainsFunc(disturbances[destination], window.Overlaps)
 		}
-		if !h.IsValid(index) || h.Outcomes[index].Result == record.ResultRefused ||
-			slices.ContainsFunc(disturbances[source], window.Overlaps) || slices.ContainsFunc(disturbances[destination], window.Overlaps) {
-			continue
+		if h.IsValid(index) && h.Outcomes[index].Result != record.ResultRefused {
+			checkRowIsolation(h, index, isDisturbed, settledTimes[route{source, destination}], queues, verdict)
 		}
-		times := settledTimes[route{source, destination}]
-		position, _ := slices.BinarySearch(times, scheduled)
-		if verdict.fails(position < len(times) && times[position] <= window.EndMicros) {
+	}
+}
+
+func checkRowIsolation(
+	h *history.History, index int, isDisturbed func(history.Interval) bool, settledTimes []int64, queues []queue, verdict *Verdict,
+) {
+	source, destination := h.GetRoute(index)
+	linkDelay, allowance := computeLinkDelay(h, index)
+	outcome, maxSilence := &h.Outcomes[index], maxRouteSilence+linkDelay+allowance
+	wait := history.Interval{BeginMicros: h.GetScheduledMicros(index), EndMicros: outcome.FinalMicros}
+	if outcome.FinalMicros == record.Never {
+		wait.EndMicros = h.EndMicros
+	}
+	window := history.Interval{
+		BeginMicros: wait.BeginMicros - recoveryTime.Microseconds(), EndMicros: wait.BeginMicros + maxSilence.Microseconds(),
+	}
+	if isDisturbed(window) {
+		return
+	}
+	if !h.IsObserved(index) {
+		verdict.addUnobserved(h, index)
+		return
+	}
+	position, _ := slices.BinarySearch(settledTimes, wait.BeginMicros)
+	if verdict.fails(position < len(settledTimes) && settledTimes[position] <= window.EndMicros) {
+		silence := history.Interval{BeginMicros: wait.BeginMicros, EndMicros: max(h.EndMicros, window.EndMicros+1)}
+		if position < len(settledTimes) {
+			silence.EndMicros = settledTimes[position]
+		}
+		// If the load process explains the silence, the row's own wait decides below.
+		if silence.ComputeLength()-h.MeasureLoadDelay(index, silence) > maxSilence.Microseconds() {
 			verdict.addViolation("row %d: nothing settled from shard %d to shard %d in the %s after %s, and neither was disturbed",
-				index, source, destination, maxSilence, formatMicros(scheduled))
-			continue
+				index, source, destination, maxSilence, formatMicros(wait.BeginMicros))
+			return
 		}
-		outcome := &h.Outcomes[index]
-		finalMicros := outcome.FinalMicros
-		if finalMicros == record.Never {
-			finalMicros = h.EndMicros
-		}
-		window.EndMicros = finalMicros
-		if slices.ContainsFunc(disturbances[source], window.Overlaps) || slices.ContainsFunc(disturbances[destination], window.Overlaps) {
-			finalMicros = min(finalMicros, scheduled+maxSilence.Microseconds()+1) // A later disturbance explains the rest of the wait.
-		}
-		allowance += queues[source].computeDelay(scheduled)
+	}
+	if isDisturbed(history.Interval{BeginMicros: window.BeginMicros, EndMicros: wait.EndMicros}) {
+		wait.EndMicros = min(wait.EndMicros, window.EndMicros+1) // A later disturbance explains the rest of the wait.
+	}
+	if wait.ComputeLength() > maxRouteSilence.Microseconds() {
+		allowance += queues[source].computeDelay(h.GetSentMicros(index))
 		if source != destination && outcome.DebitedMicros != record.Never {
 			allowance += queues[destination].computeDelay(outcome.DebitedMicros)
 		}
-		verdict.checkWait(finalMicros-scheduled, maxRouteSilence+linkDelay, allowance, func() string {
-			return fmt.Sprintf("row %d from shard %d to shard %d had no result from %s to %s, and neither was disturbed",
-				index, source, destination, formatMicros(scheduled), formatMicros(finalMicros))
-		})
 	}
+	verdict.checkWait(h, index, wait, maxRouteSilence+linkDelay, allowance, func() string {
+		return fmt.Sprintf("row %d from shard %d to shard %d had no result from %s to %s, and neither was disturbed",
+			index, source, destination, formatMicros(wait.BeginMicros), formatMicros(wait.EndMicros))
+	})
 }

@@ -2,7 +2,6 @@ package check
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sort"
 
@@ -47,7 +46,7 @@ func newLedger(h *history.History) *ledger {
 		nextPositions[account]++
 	})
 	for index, row := range h.Rows {
-		if h.IsDistinct(index) && h.IsWellFormed(index) && h.Outcomes[index].Result == record.ResultUnknown {
+		if h.IsDistinct(index) && h.IsWellFormed(index) && h.CanHaveExecuted(index) {
 			if !h.IsExecuted(index) {
 				l.uncertainDebits[row.Sender] += float64(row.Amount) + float64(h.Scenario.Network.Fee)
 			}
@@ -84,8 +83,6 @@ func (l *ledger) visitEntries(visit func(account uint32, change entry)) {
 	}
 }
 
-func (l *ledger) countAccounts() int { return len(l.offsets) - 1 }
-
 func (l *ledger) getEntries(account uint32) []entry {
 	return l.entries[l.offsets[account]:l.offsets[account+1]]
 }
@@ -99,9 +96,6 @@ func (l *ledger) getChange(account uint32, blockMicros int64) int64 {
 	}
 	return entries[count-1].change
 }
-
-// getFinalChange returns the sum of all of account's verified changes.
-func (l *ledger) getFinalChange(account uint32) int64 { return l.getChange(account, math.MaxInt64) }
 
 // getLowestChange returns the lowest sum of account's changes under any order of the block at blockMicros.
 func (l *ledger) getLowestChange(account uint32, blockMicros int64) int64 {
@@ -121,9 +115,14 @@ func (l *ledger) getLowestChange(account uint32, blockMicros int64) int64 {
 	return entries[first+count-1].change
 }
 
-// canExplain reports whether transfers without a verified result can account for observed less expected.
-// Without such transfers the two must be equal.
-func (l *ledger) canExplain(account uint32, observed, expected int64) bool {
-	difference := float64(observed - expected)
-	return -l.uncertainDebits[account] <= difference && difference <= l.uncertainCredits[account]
+// checkBalance counts one fact, and reports whether transfers without a verified result can account for the difference between
+// read and the history at its block. Without such transfers the two must be equal.
+func (l *ledger) checkBalance(read *record.BalanceRead, verdict *Verdict) (expected int64, isExplained bool) {
+	account := uint32(read.Account)
+	expected = l.getChange(account, read.BlockMicros)
+	difference, debits, credits := float64(read.BalanceChange-expected), l.uncertainDebits[account], l.uncertainCredits[account]
+	if debits+credits > 0 {
+		verdict.InexactFacts++
+	}
+	return expected, !verdict.fails(-debits <= difference && difference <= credits)
 }

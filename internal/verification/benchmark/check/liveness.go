@@ -28,17 +28,36 @@ func checkLiveness(h *history.History, queues []queue, verdict *Verdict) {
 		checkCertificationGaps(shard, verdict)
 	}
 	for index := range h.Rows {
-		if h.IsWellFormed(index) && verdict.fails(h.Outcomes[index].Result != record.ResultUnknown) {
-			verdict.addViolation("row %d, scheduled at %s, has no result after the drain", index, formatMicros(h.Rows[index].OffsetMicros))
+		if h.IsWellFormed(index) {
+			checkResultExists(h, index, verdict)
 		}
 	}
 	for wait := range listWaits(h) {
 		linkDelay, lossAllowance := computeLinkDelay(h, wait.rowIndex)
-		allowance := wait.allowance + queues[wait.shard].computeDelay(wait.BeginMicros) + lossAllowance
-		verdict.checkWait(wait.ComputeLength(), wait.bound+linkDelay, allowance, func() string {
+		allowance := wait.allowance + queues[wait.shard].computeDelay(wait.getArrival(h)) + lossAllowance
+		verdict.checkWait(h, wait.rowIndex, wait.Interval, wait.bound+linkDelay, allowance, func() string {
 			return fmt.Sprintf("row %d waited for its %s from %s to %s, while shard %d was online",
 				wait.rowIndex, wait.step, formatMicros(wait.BeginMicros), formatMicros(wait.EndMicros), wait.shard)
 		})
+	}
+}
+
+// checkResultExists leaves a missing result undecided if the row's own load process left it less than half of the drain's time.
+func checkResultExists(h *history.History, index int, verdict *Verdict) {
+	if !h.IsObserved(index) {
+		verdict.addUnobserved(h, index)
+		return
+	}
+	if !verdict.fails(h.Outcomes[index].Result != record.ResultUnknown) {
+		return
+	}
+	wait := history.Interval{BeginMicros: h.GetScheduledMicros(index), EndMicros: h.EndMicros}
+	loadMicros, minMicros := h.MeasureLoadDelay(index, wait), h.Scenario.DrainTimeout.Microseconds()/2
+	if process := h.GetLoad(index).GetProcess(); loadMicros >= minMicros && wait.ComputeLength()-loadMicros < minMicros ||
+		loadMicros == wait.ComputeLength() {
+		verdict.addUndecided(process.String(), "row %d has no result, and %s delayed it by %s", index, process, formatMicros(loadMicros))
+	} else {
+		verdict.addViolation("row %d, scheduled at %s, has no result after the drain", index, formatMicros(wait.BeginMicros))
 	}
 }
 
@@ -123,6 +142,11 @@ type transferWait struct {
 	allowance       time.Duration // For the failovers from faulty gateways.
 }
 
+// getArrival returns when the shard could first have had the work of the wait.
+func (w *transferWait) getArrival(h *history.History) int64 {
+	return min(max(w.BeginMicros, h.GetSentMicros(w.rowIndex)), w.EndMicros)
+}
+
 // listWaits yields the waits for each debit from its scheduled time, and for each credit on another shard from its debit.
 func listWaits(h *history.History) iter.Seq[transferWait] {
 	outages := map[route][]history.Interval{}
@@ -149,7 +173,7 @@ func listWaits(h *history.History) iter.Seq[transferWait] {
 	}
 	return func(yield func(transferWait) bool) {
 		for index := range h.Rows {
-			if !h.IsValid(index) {
+			if !h.IsValid(index) || !h.IsObserved(index) {
 				continue
 			}
 			source, destination := h.GetRoute(index)
@@ -158,7 +182,7 @@ func listWaits(h *history.History) iter.Seq[transferWait] {
 			if resultMicros == record.Never {
 				resultMicros = outcome.FinalMicros
 			}
-			debit := transferWait{Interval: getInterval(h.Rows[index].OffsetMicros, resultMicros), rowIndex: index, step: "debit"}
+			debit := transferWait{Interval: getInterval(h.GetScheduledMicros(index), resultMicros), rowIndex: index, step: "debit"}
 			if !listStepWaits(debit, route{source, source}, yield) {
 				return
 			}

@@ -22,7 +22,7 @@ func buildQueues(h *history.History) []queue {
 	queues := make([]queue, len(h.Shards))
 	for wait := range listWaits(h) {
 		q := &queues[wait.shard]
-		q.beginMicros, q.endMicros = append(q.beginMicros, wait.BeginMicros), append(q.endMicros, wait.EndMicros)
+		q.beginMicros, q.endMicros = append(q.beginMicros, wait.getArrival(h)), append(q.endMicros, wait.EndMicros)
 	}
 	for shard := range queues {
 		q := &queues[shard]

@@ -39,11 +39,3 @@ func (h *Host) FindActivity(process benchmark.Process) record.Activity {
 	}
 	return record.Activity{Process: process}
 }
-
-// GetLoadIndex returns the index of the load process that sent the row at index.
-func (h *History) GetLoadIndex(index int) int {
-	if h.LoadIndexes == nil {
-		return 0
-	}
-	return int(h.LoadIndexes[index])
-}

@@ -3,7 +3,6 @@ package host
 import (
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -23,13 +22,13 @@ func listAllowedCPUs() (cpus []int) {
 	return cpus
 }
 
-// setProcessCPUs restricts every thread of this process to cpus. New threads inherit the restriction.
-func setProcessCPUs(cpus []int) error {
+// setProcessCPUs restricts every thread of the process pid to cpus. New threads inherit the restriction.
+func setProcessCPUs(pid int, cpus []int) error {
 	var cpuSet unix.CPUSet
 	for _, cpu := range cpus {
 		cpuSet.Set(cpu)
 	}
-	threads, err := procfs.AllThreads(os.Getpid())
+	threads, err := procfs.AllThreads(pid)
 	if err != nil {
 		return err
 	}

@@ -7,4 +7,4 @@ import "errors"
 // listAllowedCPUs returns no core, so nothing is pinned on this system.
 func listAllowedCPUs() []int { return nil }
 
-func setProcessCPUs([]int) error { return errors.ErrUnsupported }
+func setProcessCPUs(int, []int) error { return errors.ErrUnsupported }

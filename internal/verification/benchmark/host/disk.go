@@ -57,9 +57,8 @@ func (n *nodeRunner) copyOldDisks(ctx context.Context) error {
 
 // copyDisk freezes the process meanwhile, so the copy is what a snapshot of the machine would hold.
 func (n *nodeRunner) copyDisk(fault *benchmark.Fault) error {
-	if suspended := n.throttle; suspended != nil { // Its SIGCONT would end the freeze.
-		n.endThrottle()
-		defer func() { n.recordError(n.setCPUShare(suspended.cpuShare)) }()
+	if n.endThrottle() { // Its SIGCONT would end the freeze.
+		defer func() { n.recordError(n.throttle.setShare(n.running.PID(), n.throttle.cpuShare)) }()
 	}
 	if n.running != nil && !n.isPaused && n.running.Pause() == nil {
 		defer func() { _ = n.running.Resume() }() // It fails only after a crash, which is reported.

@@ -38,9 +38,10 @@ type journalEntry struct {
 
 // journal keeps the events and samples of a host's nodes on disk, so that they outlive a power loss.
 type journal struct {
-	file  *os.File
-	mutex sync.Mutex
-	err   error
+	file       *os.File
+	mutex      sync.Mutex
+	err        error
+	isReopened bool // This host has started before in the same run.
 }
 
 func openJournal(directory string) (*journal, error) {
@@ -48,7 +49,11 @@ func openJournal(directory string) (*journal, error) {
 	if err != nil {
 		return nil, err
 	}
-	j := &journal{file: file}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	j := &journal{file: file, isReopened: info.Size() > 0}
 	j.appendEntry(journalEntry{Event: eventHostStarted})
 	return j, nil
 }

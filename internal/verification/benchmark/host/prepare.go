@@ -3,13 +3,12 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nalora/nalora/internal/testnet/devnet"
-	"github.com/nalora/nalora/internal/verification/benchmark"
-	"github.com/nalora/nalora/internal/verification/benchmark/load"
 )
 
 // prepareRun starts the nodes and connects the clients. On one machine it then fixes the start time.
@@ -22,23 +21,21 @@ func (r *runner) prepareRun(ctx context.Context) error {
 		deadline = time.Now().Add(readyTimeout)
 	} else if err := r.scheduleLinkFaults(ctx); err != nil {
 		return err
-	} else if time.Now().After(r.Start) {
-		if len(r.listOwnIndexes(benchmark.RoleLoad))+len(r.listOwnIndexes(benchmark.RoleWallets)) > 0 {
-			return errors.New("the start time has passed, and only a host without load or wallet processes can join a run late")
+	}
+	isLate := !r.isLocal() && time.Now().After(r.Start)
+	// A second load process would pay the phones' rows again, under new keys.
+	if r.journal.isReopened = r.journal.isReopened && isLate; !r.journal.isReopened {
+		for _, process := range r.host.Processes {
+			if process.IsNode() {
+				continue
+			}
+			if err := r.startClient(process); err != nil {
+				return err
+			}
 		}
+	}
+	if isLate {
 		return nil // applyFaults starts the nodes that should be running by now.
-	}
-	if indexes := r.listOwnIndexes(benchmark.RoleLoad); len(indexes) > 0 {
-		r.Logger.Info("signing the transfers")
-		partition := r.Schedule.NewPartition(r.Inventory.CountProcesses(benchmark.RoleLoad))
-		for _, index := range indexes {
-			r.generators = append(r.generators, load.NewGenerator(r.environment, index, partition.BuildShare(index), r.record.SetupTime))
-		}
-	}
-	for _, index := range r.listOwnIndexes(benchmark.RoleWallets) {
-		if err := r.startWallets(ctx, index); err != nil {
-			return err
-		}
 	}
 	readyContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
@@ -55,7 +52,7 @@ func (r *runner) prepareRun(ctx context.Context) error {
 }
 
 func (r *runner) startNodes(ctx context.Context) error {
-	r.Logger.Info("starting the nodes")
+	r.Logger.Info("starting the nodes and signing the transfers")
 	group, ctx := errgroup.WithContext(ctx)
 	for _, node := range r.nodes {
 		if node.shouldRun(-1) {
@@ -67,11 +64,13 @@ func (r *runner) startNodes(ctx context.Context) error {
 			})
 		}
 	}
-	for _, generator := range r.generators {
-		group.Go(func() error { return generator.Connect(ctx) })
-	}
-	for _, wallets := range r.wallets {
-		group.Go(func() error { return wallets.waitUntilReady(ctx) })
+	for _, c := range r.clients {
+		group.Go(func() error {
+			if !c.waitForStage(ctx, stageReady) && r.isLocal() { // With several hosts, a late process delays only its own rows.
+				return errors.Join(fmt.Errorf("%s did not get ready", c.process), context.Cause(ctx))
+			}
+			return nil
+		})
 	}
 	return group.Wait()
 }

@@ -60,11 +60,9 @@ func (g *Generator) recordKeyUse(index int, result *client.Result) {
 
 // recordID makes id the transaction ID of the keyed row at index.
 func (g *Generator) recordID(index int, id protocol.Hash) {
-	if id != g.signed.IDs[index] {
-		g.mapsMutex.Lock()
-		defer g.mapsMutex.Unlock()
-		g.record.LaterIDs[index] = id
-	}
+	g.mapsMutex.Lock()
+	defer g.mapsMutex.Unlock()
+	g.signed.IDs[index] = id
 }
 
 // buildTransaction returns the prepared signing of the row at index, unless the sender's receipts do not yet confirm its

@@ -2,11 +2,9 @@ package load
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
-	"net"
 	"sync"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/httpserver"
@@ -16,34 +14,27 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-const (
-	// maxPhoneConnections bounds the connections of one load process's phones if the limit on open files is higher.
-	maxPhoneConnections = 1 << 18
-	// connectionsPerPhone exceeds the mean of a phone that waits. With fewer, hedges take all connections, and every dial times out.
-	connectionsPerPhone = 3
-)
-
 // keyName identifies the payment key of a keyed workload.Row.
 type keyName struct{ sender, nonce uint32 }
 
 // phoneGroup is the benchmark's state about the phones of one load process.
 type phoneGroup struct {
-	network *client.Network
-	link    latency.Dialer
-	// These bound the open phones and their connections, so that a backlog cannot exhaust the memory or the file descriptors.
-	slots, connectionSlots *semaphore.Weighted
-	isRepeated             map[keyName]bool      // Several rows have the key, so no phone may generate it.
-	generatedKeys          []protocol.PaymentKey // By row; zero until a phone has verified a receipt for a key that it generated.
+	network       *client.Network
+	link          latency.Dialer
+	budget        *connectionBudget
+	isRepeated    map[keyName]bool      // Several rows have the key, so no phone may generate it.
+	generatedKeys []protocol.PaymentKey // By row; zero until a phone has verified a receipt for a key that it generated.
+
+	countMutex              sync.Mutex
+	openCount, maxOpenCount int64
 }
 
 func newPhoneGroup(environment Environment, rows []workload.Row) *phoneGroup {
-	connectionLimit := int64(httpserver.ComputeConnectionLimit(maxPhoneConnections))
 	group := &phoneGroup{
-		network:         environment.selectGateways(environment.Scenario.ListLoadGateways),
-		slots:           semaphore.NewWeighted(connectionLimit / connectionsPerPhone),
-		connectionSlots: semaphore.NewWeighted(connectionLimit),
-		isRepeated:      map[keyName]bool{},
-		generatedKeys:   make([]protocol.PaymentKey, len(rows)),
+		network:       environment.selectGateways(environment.Scenario.ListLoadGateways),
+		budget:        newConnectionBudget(httpserver.ComputeConnectionLimit(math.MaxInt32)),
+		isRepeated:    map[keyName]bool{},
+		generatedKeys: make([]protocol.PaymentKey, len(rows)),
 	}
 	settings := &environment.Scenario.Load
 	if group.link.Delay = settings.PhoneRoundTrip.Duration / 2; settings.PhoneLoss > 0 {
@@ -57,44 +48,23 @@ func newPhoneGroup(environment Environment, rows []workload.Row) *phoneGroup {
 	return group
 }
 
-// limitConnections makes dial wait for one of connectionSlots, which the connection holds until it is closed.
-func (p *phoneGroup) limitConnections(dial dialFunc) dialFunc {
-	return func(ctx context.Context, gateway client.Gateway, address string) (net.Conn, error) {
-		if err := p.connectionSlots.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
-		releaseSlot := sync.OnceFunc(func() { p.connectionSlots.Release(1) })
-		connection, err := dial(ctx, gateway, address)
-		if err != nil {
-			releaseSlot()
-			return nil, err
-		}
-		return &limitedConnection{connection, releaseSlot}, nil
-	}
-}
-
-type limitedConnection struct {
-	net.Conn
-	releaseSlot func()
-}
-
-func (c *limitedConnection) Close() error {
-	defer c.releaseSlot()
-	return c.Conn.Close()
+func (p *phoneGroup) countOpen(change int64) {
+	p.countMutex.Lock()
+	defer p.countMutex.Unlock()
+	p.openCount += change
+	p.maxOpenCount = max(p.maxOpenCount, p.openCount)
 }
 
 // runPhone sends the row at index through a new client, and closes that client after the last result or when ctx ends.
 func (g *Generator) runPhone(ctx context.Context, index int) {
 	defer g.countFinished()
-	if g.phones.slots.Acquire(ctx, 1) != nil {
-		return
-	}
-	defer g.phones.slots.Release(1)
+	g.phones.countOpen(1)
+	defer g.phones.countOpen(-1)
 	row, outcome := &g.share.Rows[index], &g.record.Outcomes[index]
-	g.recordSendLag(g.clock.Now() - row.OffsetMicros)
+	g.recordSendLag(index)
 	finished := make(chan struct{})
 	onFinished := func() { close(finished) }
-	sdk, err := g.openPhone(row)
+	sdk, err := g.openPhone(index)
 	if err == nil {
 		defer sdk.Close()
 		if row.IsKeyed && row.IsWellFormed() && !g.phones.isRepeated[keyName{row.Sender, row.Nonce}] {
@@ -125,9 +95,10 @@ func (s *phoneStore) LoadSigningState(protocol.NetworkID, protocol.Address) *cli
 
 func (*phoneStore) SaveSigningState(protocol.NetworkID, protocol.Address, client.SigningState) {}
 
-// openPhone returns a client in the region of the sender of row. It has that shard's current stake document, the fee and the
+// openPhone returns a client in the region of the sender of the row at index. It has that shard's current stake document, the fee and the
 // key count of the sender's earlier results. It has verified no header, and knows other shards only from the genesis.
-func (g *Generator) openPhone(row *workload.Row) (*client.Client, error) {
+func (g *Generator) openPhone(index int) (*client.Client, error) {
+	row := &g.share.Rows[index]
 	homeShard := g.Scenario.Network.GetShard(row.Sender)
 	current, err := g.clients.getCheckpoint(homeShard)
 	if err != nil {
@@ -140,9 +111,15 @@ func (g *Generator) openPhone(row *workload.Row) (*client.Client, error) {
 	if row.IsKeyed {
 		store.state.KeyCount, _ = g.keyHistories[row.Sender].findPoint(row)
 	}
+	path := route{homeShard, g.Scenario.Network.GetShard(row.Recipient)}
+	recordLimit := sync.OnceFunc(func() {
+		g.mapsMutex.Lock()
+		defer g.mapsMutex.Unlock()
+		g.record.LimitedRows = append(g.record.LimitedRows, index)
+	})
 	return client.New(g.phones.network, client.Options{
 		Checkpoints: store,
-		DialGateway: g.phones.limitConnections(g.newDialer(homeShard, g.phones.link)),
+		DialGateway: g.phones.budget.wrapDialer(g.newDialer(homeShard, g.phones.link), path, recordLimit),
 		TLSConfig:   g.authority.NewClientConfig(),
 	})
 }

@@ -38,6 +38,16 @@ func ReadProcess(pid int) ProcessReading {
 	return reading
 }
 
+// ReadMaxRSS returns the peak memory of this process in bytes.
+func ReadMaxRSS() int64 {
+	process, _ := procfs.Self()
+	if process.PID == 0 {
+		return 0
+	}
+	status, _ := process.NewStatus()
+	return int64(status.VmHWM)
+}
+
 // AddMetrics adds the message counts of a node's metrics, which are in Prometheus's text format.
 func (r *ProcessReading) AddMetrics(text []byte) {
 	parser := expfmt.NewTextParser(model.UTF8Validation)

@@ -17,7 +17,7 @@ const FileExtension = ".record"
 
 const (
 	// fileHeader precedes a zstd frame that holds one gob value.
-	fileHeader      = "nalora-bench record 1\n"
+	fileHeader      = "nalora-bench record 2\n"
 	maxDecodedBytes = 4 << 30
 )
 

@@ -14,20 +14,19 @@ import (
 // Never is the time of something that did not happen.
 const Never = math.MinInt64
 
-// Host is the output of one host.
+// Host is the output of one host, or of one load or wallet process, which has a file of its own.
 type Host struct {
 	Name            string
 	Fingerprint     string // Of the scenario and inventory; equal on all hosts of a run.
-	Release         string // The program's version; empty in older records.
+	Release         string // The program's version.
 	Start           protocol.Timestamp
 	Network         protocol.NetworkID
-	SetupTime       protocol.Timestamp // From which the validity of transfers counts.
 	Nodes           []*Node
 	Loads           []*Load
 	Wakes           []*Wake
 	Usage           Usage
 	Supplies        []Supply                        // By shard, on the host of the first load process.
-	LieCounts       map[benchmark.FalsifyMode]int64 // Falsified responses. Stored records use this field name.
+	FalsifiedCounts map[benchmark.FalsifyMode]int64 // Falsified responses.
 	ByzantineCounts map[byzantine.Name]int64        // Messages that deviated from the protocol.
 	Errors          []string                        // Failures of the run itself, such as a node that crashed.
 }
@@ -62,6 +61,8 @@ func (r Result) IsVerified() bool { return r >= ResultSettled }
 type Outcome struct {
 	Result Result
 	Reason int64 // The protocol.RejectionReason. A refusal for the fee counts as insufficient funds.
+	// SendLagMicros is the time from when the row was due to its submission to the SDK, or Never if it was not submitted.
+	SendLagMicros int64
 	// SourceBlockMicros is the time of the block that debited or rejected the transfer.
 	SourceBlockMicros int64 `base:"previous"`
 	CreditBlockMicros int64 `base:"SourceBlockMicros"`
@@ -96,32 +97,32 @@ type Recheck struct {
 	Outcome  Outcome
 }
 
+// Pause is an interval in which a load process could not run.
+type Pause struct {
+	BeginMicros int64 `base:"previous"`
+	EndMicros   int64 `base:"BeginMicros"`
+}
+
 // Load is the output of one load process.
 type Load struct {
 	Index    int
 	Outcomes Table[Outcome] // In the order of the rows of its share.
-	IDsHash  protocol.Hash  // Of the concatenated transaction IDs, which the merge derives again.
 	KeyUses  Table[KeyUse]  // In the same order; empty in a run without payment keys.
-	// LaterIDs holds, by row, the ID of the signing that executed if that is not the first.
-	LaterIDs      map[int]protocol.Hash
-	Reads         Table[BalanceRead]
-	FinalBalances Table[BalanceRead]
-	Rechecks      []Recheck
+	// RowsHash is the workload.HashRows of its share, and IDsHash the result of its WriteIDs.
+	RowsHash, IDsHash protocol.Hash
+	Reads             Table[BalanceRead]
+	FinalBalances     Table[BalanceRead]
+	Rechecks          []Recheck
 	// Causes counts the SDK's reasons for the submissions that ended without a verified result.
 	Causes        map[string]int64
 	DrainedMicros int64
-	// MaxSendLagMicros is the longest delay between a row's scheduled time and its submission to the SDK.
-	MaxSendLagMicros int64
-	CPUMicros        int64 // Of the whole host process, from the start to the end of the drain.
-
-	ids []protocol.Hash
+	Pauses        Table[Pause] // Ascending and disjoint.
+	// LimitedRows lists the phones for which the process or its host lacked a file descriptor or a port.
+	LimitedRows   []int
+	MaxPhoneCount int64 // The most phones that were open at once.
+	MaxRSSBytes   int64
+	CPUMicros     int64 // From the start to the end of the drain.
 }
-
-// KeepIDs keeps the transaction IDs in memory, which spares a merge in this process from signing again.
-func (l *Load) KeepIDs(ids []protocol.Hash) { l.ids = ids }
-
-// GetIDs returns the argument of KeepIDs, or nil for a record that was read from a file.
-func (l *Load) GetIDs() []protocol.Hash { return l.ids }
 
 // Wake is one wallet process's share of one wake-up.
 type Wake struct {

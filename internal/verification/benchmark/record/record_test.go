@@ -13,13 +13,13 @@ import (
 	"github.com/nalora/nalora/internal/verification/benchmark"
 )
 
-const samplePath = "testdata/host-v1.record"
+const samplePath = "testdata/host-v2.record"
 
 var updatesSample = flag.Bool("update-sample", false, "rewrite "+samplePath)
 
 func newSampleHost() *Host {
 	return &Host{
-		Name: "sample", Start: 1_800_000_000_000_000, LieCounts: map[benchmark.FalsifyMode]int64{benchmark.FalsifyStale: 3},
+		Name: "sample", Start: 1_800_000_000_000_000, FalsifiedCounts: map[benchmark.FalsifyMode]int64{benchmark.FalsifyStale: 3},
 		Nodes: []*Node{
 			{
 				Process: benchmark.Process{Role: benchmark.RoleGateway, Shard: 2},

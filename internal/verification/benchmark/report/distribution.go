@@ -96,22 +96,35 @@ func measureLatencies(h *history.History, interval history.Interval, isIncluded 
 
 // measureRowLatencies is measureLatencies for the rows whose index isIncluded accepts.
 func measureRowLatencies(h *history.History, interval history.Interval, isIncluded func(index int) bool) Latencies {
-	var sameShard, crossShard []Number
+	var samples latencySamples
 	for index, end := h.SearchRow(interval.BeginMicros), h.SearchRow(interval.EndMicros); index < end; index++ {
-		if !h.IsValid(index) || !isIncluded(index) {
-			continue
-		}
-		latency := Number(math.Inf(1))
-		if outcome := &h.Outcomes[index]; outcome.Result == record.ResultSettled {
-			latency = computeLatency(h.Rows[index].OffsetMicros, outcome.FinalMicros)
-		}
-		if source, destination := h.GetRoute(index); source == destination {
-			sameShard = append(sameShard, latency)
-		} else {
-			crossShard = append(crossShard, latency)
+		if isIncluded(index) {
+			samples.addRow(h, index)
 		}
 	}
-	return Latencies{newDistribution(sameShard), newDistribution(crossShard)}
+	return samples.summarize()
+}
+
+type latencySamples struct{ sameShard, crossShard []Number }
+
+// addRow adds the latency of the row at index, if that is valid.
+func (s *latencySamples) addRow(h *history.History, index int) {
+	if !h.IsValid(index) {
+		return
+	}
+	latency := Number(math.Inf(1))
+	if outcome := &h.Outcomes[index]; outcome.Result == record.ResultSettled {
+		latency = computeLatency(h.GetScheduledMicros(index), outcome.FinalMicros)
+	}
+	if source, destination := h.GetRoute(index); source == destination {
+		s.sameShard = append(s.sameShard, latency)
+	} else {
+		s.crossShard = append(s.crossShard, latency)
+	}
+}
+
+func (s *latencySamples) summarize() Latencies {
+	return Latencies{newDistribution(s.sameShard), newDistribution(s.crossShard)}
 }
 
 // Comparison sets the latencies during an event beside those before it.

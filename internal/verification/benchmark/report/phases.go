@@ -13,9 +13,14 @@ import (
 )
 
 var (
-	sameShardPhases  = []string{"Scheduled to proposed", "Proposed to final", "Final to verified"}
+	sameShardPhases  = []string{"Scheduled to sent", "Sent to proposed", "Proposed to final", "Final to verified"}
 	crossShardPhases = []string{
-		"Scheduled to proposed", "Proposed to final", "Debit final to credit proposed", "Credit proposed to final", "Final to verified",
+		"Scheduled to sent",
+		"Sent to proposed",
+		"Proposed to final",
+		"Debit final to credit proposed",
+		"Credit proposed to final",
+		"Final to verified",
 	}
 )
 
@@ -53,7 +58,7 @@ type blockClocks struct {
 }
 
 func newBlockClocks(h *history.History) *blockClocks {
-	c := &blockClocks{History: h, loadOffsets: make([]int64, max(1, len(h.Loads)))}
+	c := &blockClocks{History: h, loadOffsets: make([]int64, len(h.Loads))}
 	for index := range c.loadOffsets {
 		c.loadOffsets[index] = h.FindHost(benchmark.Process{Role: benchmark.RoleLoad, Index: index}).GetClockOffset().OffsetMicros
 	}
@@ -74,10 +79,11 @@ func newBlockClocks(h *history.History) *blockClocks {
 
 // appendBoundaries appends the times between which the phases of the settled row at index lie. It fails if no log has one of its blocks.
 func (c *blockClocks) appendBoundaries(boundaries []int64, index int) (_ []int64, isKnown bool) {
-	outcome, offsetMicros := &c.Outcomes[index], c.loadOffsets[c.GetLoadIndex(index)]
+	outcome, offsetMicros := &c.Outcomes[index], c.loadOffsets[c.GetLoad(index).Index]
 	source, destination := c.GetRoute(index)
 	finalMicros, isKnown := c.finalMicros[source][outcome.SourceBlockMicros]
-	boundaries = append(boundaries, c.Rows[index].OffsetMicros-offsetMicros, outcome.SourceBlockMicros, finalMicros)
+	boundaries = append(boundaries, c.GetScheduledMicros(index)-offsetMicros, c.GetSentMicros(index)-offsetMicros,
+		outcome.SourceBlockMicros, finalMicros)
 	if source != destination && isKnown {
 		finalMicros, isKnown = c.finalMicros[destination][outcome.CreditBlockMicros]
 		boundaries = append(boundaries, outcome.CreditBlockMicros, finalMicros)
@@ -166,7 +172,7 @@ func (p *TransferPhases) describeTail(h *history.History, rowIndexes []int) {
 	for _, index := range rowIndexes {
 		source, _ := h.GetRoute(index)
 		shardCounts[source]++
-		loadCounts[h.GetLoadIndex(index)]++
+		loadCounts[h.GetLoad(index).Index]++
 		secondCounts[int(math.Floor(float64(toSeconds(h.Rows[index].OffsetMicros))))]++
 		if h.Rows[index].IsPhone {
 			phoneCount++

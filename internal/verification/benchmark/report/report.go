@@ -23,13 +23,16 @@ type Report struct {
 	Passed           bool   `json:"passed"`
 	SettledPerSecond Number `json:"settled_per_second"`
 	Latencies
-	Phones       Latencies                 `json:"phones"`
-	Submissions  int                       `json:"submissions"`
-	Results      map[string]int            `json:"results"`
-	Causes       map[string]int64          `json:"unverified_causes"`
-	Promises     map[string]*check.Verdict `json:"promises"`
-	Errors       []string                  `json:"errors"`
-	MissingHosts []string                  `json:"missing_hosts"`
+	Phones Latencies `json:"phones"`
+	Loads  []Load    `json:"loads"`
+	// WithoutSlowLoads leaves out the rows of the slow and lost load processes.
+	WithoutSlowLoads Latencies                 `json:"without_slow_loads"`
+	Submissions      int                       `json:"submissions"`
+	Results          map[string]int            `json:"results"`
+	Causes           map[string]int64          `json:"unverified_causes"`
+	Promises         map[string]*check.Verdict `json:"promises"`
+	Errors           []string                  `json:"errors"`
+	MissingHosts     []string                  `json:"missing_hosts"`
 	Resources
 	BalanceReads      BalanceReads                    `json:"balance_reads"`
 	Shards            []Shard                         `json:"shards"`
@@ -103,6 +106,13 @@ func Build(h *history.History) *Report {
 	}
 	r.SettledPerSecond = Number(settledCount) / Number(h.Scenario.Duration.Seconds())
 	r.Resources = buildResources(h, r.Nodes, settledCount)
+	r.Loads, r.WithoutSlowLoads = buildLoads(h), r.Latencies
+	if hasSlowLoad(r.Loads) {
+		r.WithoutSlowLoads = measureRowLatencies(h, wholeRun, func(index int) bool { return !r.Loads[h.GetLoad(index).Index].IsSlow })
+	}
+	for index := range r.Loads {
+		r.LoadMaxSendLag = max(r.LoadMaxSendLag, r.Loads[index].SendLag.Max)
+	}
 	r.Time = buildTime(h, r.Nodes)
 	r.BalanceReads.Latency, r.BalanceReads.Verified = summarizeReads(h.Reads)
 	r.BalanceReads.Failed = len(h.Reads) - r.BalanceReads.Verified

@@ -130,7 +130,8 @@ func TestWakeSeparatesWalletsFromGateways(t *testing.T) {
 func TestOutputFiles(t *testing.T) {
 	h, directory := ideal.New(t), t.TempDir()
 	h.Outcomes[ideal.RowDuringStall] = record.NewOutcome()
-	h.Errors = []string{"<script>"}
+	h.Errors, h.Loads[0].IDsPath = []string{"<script>"}, filepath.Join(directory, "load-0.ids")
+	require.NoError(t, os.WriteFile(h.Loads[0].IDsPath, make([]byte, 32*len(h.Rows)), 0o600))
 	r := report.Build(h)
 	assert.True(t, math.IsInf(float64(r.SameShard.P99), 1), "a valid transfer that never settles is infinitely late")
 	require.NoError(t, report.WriteFiles(directory, h, r))

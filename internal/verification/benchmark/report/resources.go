@@ -105,7 +105,6 @@ func buildResources(h *history.History, nodes []Node, settledCount int) Resource
 	}
 	for _, load := range h.Loads {
 		r.LoadCPUPerTransfer += divide(load.CPUMicros, int64(len(h.Rows)))
-		r.LoadMaxSendLag = max(r.LoadMaxSendLag, toMillis(load.MaxSendLagMicros))
 	}
 	return r
 }

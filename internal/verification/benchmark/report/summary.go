@@ -3,6 +3,9 @@ package report
 import (
 	"fmt"
 	"io"
+	"slices"
+
+	"github.com/nalora/nalora/internal/verification/benchmark/record"
 )
 
 // summaryWriter prints lines that have a label column. It ignores write errors, since the files hold the same figures.
@@ -29,6 +32,7 @@ func (r *Report) WriteSummary(output io.Writer) {
 	w.printLatency("  of phones", r.Phones.SameShard)
 	w.printLatency("cross shard", r.CrossShard)
 	w.printLatency("  of phones", r.Phones.CrossShard)
+	w.printSlowLoads(r)
 	w.printLatency("balance reads", r.BalanceReads.Latency)
 	if r.BalanceReads.Failed > 0 {
 		w.printLine("", "%d failed", r.BalanceReads.Failed)
@@ -40,6 +44,19 @@ func (r *Report) WriteSummary(output io.Writer) {
 	w.printPeriods(r)
 	w.printResources(&r.Resources)
 	w.printVerdicts(r)
+}
+
+func (w summaryWriter) printSlowLoads(r *Report) {
+	const maxListedLoads = 4
+	slowLoads := slices.DeleteFunc(slices.Clone(r.Loads), func(load Load) bool { return !load.IsSlow })
+	for index := range slowLoads[:min(len(slowLoads), maxListedLoads)] {
+		w.printLine("slow "+slowLoads[index].Name.String(), "%s", slowLoads[index].describeDelay())
+	}
+	if len(slowLoads) > 0 && len(slowLoads) < len(r.Loads) {
+		w.printLine("", "without the rows of these %d of %d load processes:", len(slowLoads), len(r.Loads))
+		w.printLatency("  same shard", r.WithoutSlowLoads.SameShard)
+		w.printLatency("  cross shard", r.WithoutSlowLoads.CrossShard)
+	}
 }
 
 func (w summaryWriter) printWake(wake *Wake) {
@@ -102,7 +119,8 @@ func (w summaryWriter) printVerdicts(r *Report) {
 	for _, verdict := range r.listPromises() {
 		switch {
 		case verdict.Held && verdict.Undecided > 0:
-			w.printLine(verdict.Tag, "UNDECIDED (%d of %d facts), first: %s", verdict.Undecided, verdict.Facts, verdict.FirstUndecided)
+			w.printLine(verdict.Tag, "UNDECIDED (%d of %d facts: %v), first: %s", verdict.Undecided, verdict.Facts,
+				verdict.UndecidedCauses, verdict.FirstUndecided)
 		case verdict.Held:
 			w.printLine(verdict.Tag, "%s (%d facts)", verdict.Status, verdict.Facts)
 		default:
@@ -111,6 +129,9 @@ func (w summaryWriter) printVerdicts(r *Report) {
 	}
 	if len(r.MissingHosts) > 0 {
 		w.printLine("no record", "%v: their nodes count as running, and their commits are not compared", r.MissingHosts)
+	}
+	if slices.ContainsFunc(r.Loads, func(load Load) bool { return !load.HasIDs && !load.IsLost }) {
+		w.printLine("no IDs", "the merge lacked a load process's %s file, so its rows in %s have no id", record.IDsExtension, HistoryFile)
 	}
 	for _, message := range r.Errors {
 		w.printLine("error", "%s", message)

@@ -60,10 +60,14 @@ func joinValues[T any](values []T) string {
 func describeFault(fault *benchmark.Fault) string {
 	text := string(fault.Type) + map[benchmark.FaultType]string{
 		benchmark.FaultKill:      ", restart with " + string(fault.Disk) + " disk",
+		benchmark.FaultThrottle:  " to " + formatPercent(Number(fault.CPUShare)),
 		benchmark.FaultDelay:     " of " + fault.Delay.String(),
 		benchmark.FaultFalsify:   ": " + joinValues(fault.Modes),
 		benchmark.FaultByzantine: ": " + string(fault.Behavior),
 	}[fault.Type]
+	if fault.Type == benchmark.FaultKill && len(fault.Loads) > 0 {
+		text = string(fault.Type)
+	}
 	if fault.External {
 		text += " (external)"
 	}
@@ -88,6 +92,9 @@ func describeTargets(fault *benchmark.Fault, stakes []uint64) string {
 	}
 	if len(fault.Gateways) > 0 {
 		parts = append(parts, "gateways "+joinValues(fault.Gateways))
+	}
+	if len(fault.Loads) > 0 {
+		parts = append(parts, "load processes "+joinValues(fault.Loads))
 	}
 	return strings.Join(parts, "; ")
 }

@@ -45,8 +45,8 @@ func TestTimeDividesTransfersAndMachines(t *testing.T) {
 	h := ideal.New(t)
 	addHosts(h)
 	result := report.Build(h).Time
-	assert.Equal(t, []report.Number{100, 20, 10, 130}, listMedians(result.SameShard.Phases))
-	assert.Equal(t, []report.Number{100, 20, 80, 20, 10, 230}, listMedians(result.CrossShard.Phases))
+	assert.Equal(t, []report.Number{0, 100, 20, 10, 130}, listMedians(result.SameShard.Phases))
+	assert.Equal(t, []report.Number{0, 100, 20, 80, 20, 10, 230}, listMedians(result.CrossShard.Phases))
 	assert.Equal(t, report.Concentration{Value: 14, Share: 1}, result.SameShard.TailSecond, "the stall delays the row of second 14")
 	assert.Equal(t, []report.Number{1, 2}, []report.Number{result.SameShard.Limit.P50, result.CrossShard.Limit.P50})
 	assert.InDelta(t, 1e6/2.3/0.8, float64(result.LimitPerSecond), 1)

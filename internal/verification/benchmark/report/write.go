@@ -16,6 +16,7 @@ import (
 	"github.com/nalora/nalora/internal/storage/atomicfile"
 	"github.com/nalora/nalora/internal/verification/benchmark/history"
 	"github.com/nalora/nalora/internal/verification/benchmark/record"
+	"github.com/nalora/nalora/protocol"
 )
 
 // Names of the output files.
@@ -28,7 +29,7 @@ const (
 	PlotDirectory = "plots"
 )
 
-const writeBufferBytes = 1 << 20
+const writeBufferBytes, idBufferBytes = 1 << 20, 1 << 16
 
 //go:embed *.tmpl
 var templateFiles embed.FS
@@ -52,7 +53,7 @@ func WriteFiles(directory string, h *history.History, r *Report) error {
 				"Promises": r.listPromises(),
 				"Plots":    plots,
 				"Tables": append(
-					[]table{buildFaultTable(r), buildStallTable(r), buildWakeTable(r), buildShardTable(r)},
+					[]table{buildFaultTable(r), buildStallTable(r), buildWakeTable(r), buildShardTable(r), buildLoadTable(r)},
 					r.listTimeTables()...),
 			})
 		}),
@@ -88,6 +89,18 @@ func writeFile(path string, writeContent func(*bufio.Writer) error) error {
 
 // writeHistory formats rows itself: no field needs quoting, and a run can have tens of millions.
 func writeHistory(output *bufio.Writer, h *history.History) error {
+	idReaders := make([]*bufio.Reader, len(h.Loads))
+	for index, load := range h.Loads {
+		if load.IDsPath != "" {
+			file, err := os.Open(load.IDsPath)
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			idReaders[index] = bufio.NewReaderSize(file, idBufferBytes)
+		}
+	}
+	var id protocol.Hash
 	_, err := output.WriteString("row,sender,recipient,amount,kind,nonce,id,scheduled_us,debited_us,final_us,result\n")
 	for index := 0; index < len(h.Rows) && err == nil; index++ {
 		row := &h.Rows[index]
@@ -98,8 +111,14 @@ func writeHistory(output *bufio.Writer, h *history.History) error {
 		}
 		line = append(append(line, row.Kind.String()...), ',')
 		line = append(strconv.AppendUint(line, h.GetNonce(index), 10), ',')
-		line = append(hex.AppendEncode(line, h.IDs[index][:]), ',')
-		for _, micros := range [...]int64{row.OffsetMicros, outcome.DebitedMicros, outcome.FinalMicros} {
+		if reader := idReaders[h.GetLoad(index).Index]; reader != nil {
+			if _, err := io.ReadFull(reader, id[:]); err != nil {
+				return fmt.Errorf("read %s: %w", h.GetLoad(index).IDsPath, err)
+			}
+			line = hex.AppendEncode(line, id[:])
+		}
+		line = append(line, ',')
+		for _, micros := range [...]int64{h.GetScheduledMicros(index), outcome.DebitedMicros, outcome.FinalMicros} {
 			if micros != record.Never {
 				line = strconv.AppendInt(line, micros, 10)
 			}

@@ -3,6 +3,9 @@
 package workload
 
 import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/binary"
 	"iter"
 	"slices"
 	"time"
@@ -60,6 +63,21 @@ func CountAccounts(network *benchmark.Network, rows iter.Seq[Row]) int {
 	return count
 }
 
+// HashRows identifies rows, so that a merge can tell that a load process had the same schedule.
+func HashRows(rows iter.Seq[Row]) protocol.Hash {
+	digest := sha256.New()
+	buffered := bufio.NewWriter(digest)
+	for row := range rows {
+		data := binary.AppendVarint(buffered.AvailableBuffer(), row.OffsetMicros)
+		for _, value := range [...]uint64{row.Amount, uint64(row.Sender), uint64(row.Recipient), uint64(row.Nonce), uint64(row.Kind)} {
+			data = binary.AppendUvarint(data, value)
+		}
+		_, _ = buffered.Write(data) // A hash accepts every write.
+	}
+	_ = buffered.Flush()
+	return protocol.Hash(digest.Sum(nil))
+}
+
 // Read is one balance read during the load period.
 type Read struct {
 	OffsetMicros int64
@@ -85,17 +103,17 @@ func NewSchedule(s *benchmark.Scenario) (*Schedule, error) {
 
 // ListRows yields the submissions in order of time. Generated rows are not kept in memory.
 func (s *Schedule) ListRows() iter.Seq[Row] {
-	return s.listRowsForShards(slices.Repeat([]bool{true}, s.scenario.Network.Shards))
+	return s.listRowsForSenders(func(uint32) bool { return true })
 }
 
-// listRowsForShards yields every row, but its nonce and key are valid only if isSelected is true for its sender's shard.
+// listRowsForSenders yields every row, but its nonce and key are valid only if isSelected, which can be nil, accepts its sender.
 // Assigning them costs a cache miss per row, which is most of the time of a pass over a large schedule.
-func (s *Schedule) listRowsForShards(isSelected []bool) iter.Seq[Row] {
+func (s *Schedule) listRowsForSenders(isSelected func(sender uint32) bool) iter.Seq[Row] {
 	rows := slices.Values(s.trace)
 	if s.scenario.Load.Trace == "" {
 		rows = generateRows(s.scenario)
 	}
-	if s.scenario.Load.Trace == "" || s.scenario.Load.KeyedShare > 0 {
+	if isSelected != nil && (s.scenario.Load.Trace == "" || s.scenario.Load.KeyedShare > 0) {
 		rows = assignKeys(s.scenario, rows, isSelected)
 	}
 	if s.scenario.Load.PhoneShare > 0 {

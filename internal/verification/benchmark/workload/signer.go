@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"crypto/sha256"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -145,15 +144,6 @@ func (s *SignedRows) SignWithKey(index int, paymentKey protocol.PaymentKey) *pro
 // BuildTransaction returns the signed transaction of the row at index.
 func (s *SignedRows) BuildTransaction(index int) *protocol.Transaction {
 	return s.buildContent(index).AttachSignature(s.signatures[index])
-}
-
-// HashIDs returns the hash of the concatenation of ids.
-func HashIDs(ids []protocol.Hash) protocol.Hash {
-	digest := sha256.New()
-	for index := range ids {
-		digest.Write(ids[index][:])
-	}
-	return protocol.Hash(digest.Sum(nil))
 }
 
 func runInParallel(count int, process func(index int)) {

@@ -204,3 +204,39 @@ func TestPhonesSendTheirShareOfWalletRowsAndChangeNothingElse(t *testing.T) {
 	assert.InDelta(t, 0.25, phoneCount/walletCount, 0.01)
 	assert.True(t, slices.Equal(slices.Collect(baseline.ListRows()), rows))
 }
+
+func TestPhonesOfAStalledShardGetProcessesOfTheirOwn(t *testing.T) {
+	s, schedule := newSchedule(t, "load.phone_share=0.9", "load.rate=8000",
+		`fault=[{at="2s", duration="20s", type="kill", shards=[2], validators=[0, 1]}]`)
+	processCount := schedule.CountLoadProcesses()
+	partition, waitingCounts, servesStall := schedule.NewPartition(processCount), make([]int, processCount), map[int]bool{}
+	for row := range schedule.ListRows() {
+		owner, isFromStall := partition.GetOwner(row.Sender), s.Network.GetShard(row.Sender) == 2
+		if previous, isKnown := servesStall[owner]; isKnown && previous != isFromStall {
+			require.Fail(t, "a process serves the stalled shard and another", "load-%d", owner)
+		}
+		servesStall[owner] = isFromStall
+		if row.IsPhone && row.OffsetMicros >= 2e6 && row.OffsetMicros < 22e6 && (isFromStall || s.Network.GetShard(row.Recipient) == 2) {
+			waitingCounts[owner]++
+		}
+	}
+	assert.Greater(t, processCount, 4)
+	assert.Less(t, slices.Max(waitingCounts), 6000)
+	_, unstalled := newSchedule(t, "load.phone_share=0.9", "load.rate=8000")
+	assert.Equal(t, 1, unstalled.CountLoadProcesses())
+}
+
+func TestAccountSetRanksItsAccounts(t *testing.T) {
+	var set workload.AccountSet
+	accounts := []uint32{0, 63, 64, 700, 199_999_999}
+	for _, account := range slices.Concat(accounts[2:], accounts) {
+		set.Add(account)
+	}
+	assert.Equal(t, accounts, slices.Collect(set.ListAccounts()))
+	assert.Equal(t, len(accounts), set.Count())
+	assert.False(t, set.Contains(65) || set.Contains(300_000_000))
+	getRank := set.NewRanker()
+	for rank, account := range accounts {
+		assert.Equal(t, rank, getRank(account))
+	}
+}

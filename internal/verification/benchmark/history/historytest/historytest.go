@@ -72,10 +72,9 @@ func findBlockTime(shard int, micros int64) int64 {
 func New(t testing.TB) *history.History {
 	s, err := benchmark.Parse([]byte(scenarioText), nil)
 	require.NoError(t, err)
-	h := &history.History{Scenario: s, EndMicros: End}
+	h := &history.History{Scenario: s, EndMicros: End, Loads: []*history.Load{{}}}
 	h.Rows, err = workload.ReadTrace(strings.NewReader(traceText), s.Network.Accounts)
 	require.NoError(t, err)
-	h.IDs = make([]protocol.Hash, len(h.Rows))
 	for index := range h.Rows {
 		h.Outcomes = append(h.Outcomes, buildOutcome(h, index))
 	}
@@ -94,6 +93,7 @@ func New(t testing.TB) *history.History {
 	}
 	h.Reads = []record.BalanceRead{buildRead(0, 2*Second, -12), buildRead(0, 3*Second, -34)}
 	for _, final := range [][2]int64{{0, 46}, {1, -52}, {2, -44}, {3, 38}, {4, -62}, {6, 60}} {
+		h.AuditedAccounts = append(h.AuditedAccounts, uint32(final[0]))
 		h.FinalBalances = append(h.FinalBalances, buildRead(final[0], End, final[1]))
 	}
 	return h

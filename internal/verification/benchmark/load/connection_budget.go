@@ -1,0 +1,77 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"syscall"
+
+	"github.com/nalora/nalora/client"
+)
+
+// maxRouteToFreeRatio bounds the connections of one route by those that are free, so a route that holds few always gets one.
+const maxRouteToFreeRatio = 4
+
+// route is a source shard and a destination shard.
+type route struct{ source, destination int }
+
+// connectionBudget shares the process's file descriptors between the phones' routes, so that those which wait for one shard
+// cannot take all. It queues nothing: a dial beyond the budget fails as it would in the kernel.
+type connectionBudget struct {
+	mutex      sync.Mutex
+	freeCount  int
+	openCounts map[route]int
+}
+
+func newConnectionBudget(limit int) *connectionBudget {
+	return &connectionBudget{freeCount: limit, openCounts: map[route]int{}}
+}
+
+func (b *connectionBudget) tryAcquire(path route) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.openCounts[path] >= maxRouteToFreeRatio*b.freeCount {
+		return false
+	}
+	b.openCounts[path]++
+	b.freeCount--
+	return true
+}
+
+func (b *connectionBudget) release(path route) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.openCounts[path]--
+	b.freeCount++
+}
+
+// wrapDialer charges the connections of dial to path. It calls onLimit for each dial that fails for a limit of this process or host.
+func (b *connectionBudget) wrapDialer(dial dialFunc, path route, onLimit func()) dialFunc {
+	return func(ctx context.Context, gateway client.Gateway, address string) (net.Conn, error) {
+		if !b.tryAcquire(path) {
+			onLimit()
+			return nil, fmt.Errorf("the load process needs more connections: %w", syscall.EMFILE)
+		}
+		release := sync.OnceFunc(func() { b.release(path) })
+		connection, err := dial(ctx, gateway, address)
+		if err != nil {
+			if release(); errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+				onLimit()
+			}
+			return nil, err
+		}
+		return &budgetedConnection{connection, release}, nil
+	}
+}
+
+type budgetedConnection struct {
+	net.Conn
+	release func()
+}
+
+func (c *budgetedConnection) Close() error {
+	defer c.release()
+	return c.Conn.Close()
+}
