@@ -121,6 +121,21 @@ func CodeOutboxEntries(c *codec.Codec, entries *[]OutboxEntry, limit int) {
 	}
 }
 
+// CopyReferences moves the references of entries into one new allocation, so that they do not keep their message or block in memory.
+func CopyReferences(entries []OutboxEntry) {
+	byteCount := 0
+	for index := range entries {
+		byteCount += len(entries[index].Reference)
+	}
+	storage := make([]byte, 0, byteCount)
+	for index := range entries {
+		if reference := &entries[index].Reference; len(*reference) > 0 {
+			storage = append(storage, *reference...)
+			*reference = slices.Clip(storage[len(storage)-len(*reference):])
+		}
+	}
+}
+
 // codeFields defines the format that AppendEncoding writes and parseEntry reads.
 func (e *OutboxEntry) codeFields(c *codec.Codec) {
 	c.Tag(tagOutboxEntry)

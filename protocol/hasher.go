@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/nalora/nalora/protocol/codec"
@@ -53,10 +54,16 @@ func HashEach[Value any, Pointer interface {
 	return digests
 }
 
+// nodePool holds the inner nodes of Extend.
+var nodePool = sync.Pool{New: func() any { return new([]Hash) }}
+
 // Extend returns f with leaves appended, and modifies neither. For many leaves it is several times
 // faster than AppendLeaf.
 func (f *Frontier) Extend(leaves ...Hash) Frontier {
-	extended, scratch := f.Clone(), make([]Hash, len(leaves)/2)
+	extended, pooled := f.Clone(), nodePool.Get().(*[]Hash)
+	defer nodePool.Put(pooled)
+	*pooled = slices.Grow((*pooled)[:0], len(leaves)/2)
+	scratch := *pooled
 	for level := range CoverRange(f.Size, f.Size+uint64(len(leaves))) {
 		nodes := leaves[:1<<level]
 		leaves = leaves[1<<level:]

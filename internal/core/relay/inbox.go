@@ -120,9 +120,7 @@ func (b *inbox) containsPosition(position Position) bool {
 // cloneSlice returns a copy that keeps neither the message of slice nor its trimmed entries in memory.
 func cloneSlice(slice protocol.Slice) protocol.Slice {
 	slice.Source.Certificate.Signers, slice.Entries = slices.Clone(slice.Source.Certificate.Signers), slices.Clone(slice.Entries)
-	for index := range slice.Entries {
-		slice.Entries[index].Reference = slices.Clone(slice.Entries[index].Reference)
-	}
+	protocol.CopyReferences(slice.Entries)
 	return slice
 }
 

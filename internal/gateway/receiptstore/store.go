@@ -134,6 +134,7 @@ func Open(config Config) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open the receipt store %s: %w", config.Directory, err), s.index.Close())
 	}
 	s.log.BeforeWrite, s.keys.log.BeforeWrite = config.SyncBlocks, config.SyncBlocks
+	s.log.BypassesCache, s.keys.log.BypassesCache = true, true
 	return s, nil
 }
 

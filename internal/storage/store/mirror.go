@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -112,11 +113,16 @@ func (m *Mirror) addFiles() error {
 			return err
 		}
 	}
-	if err := m.removeFiles(&m.files, func(file mirrorFile) bool { return file.End <= begin }); err != nil {
-		return err
+	// The newest obsolete file stays for reuse.
+	obsoleteCount := sort.Search(len(m.files), func(index int) bool { return m.files[index].End > begin })
+	if obsoleteCount > 1 {
+		spare := m.files[obsoleteCount-1]
+		if err := m.removeFiles(&m.files, func(file mirrorFile) bool { return file.Begin < spare.Begin }); err != nil {
+			return err
+		}
 	}
 	for len(chunks) > 0 {
-		file, err := m.selectFile(chunks[0].begin)
+		file, err := m.selectFile(chunks[0].begin, begin)
 		if err != nil {
 			return err
 		}
@@ -134,7 +140,10 @@ func (m *Mirror) addFiles() error {
 }
 
 // selectFile returns the newest file if it still exists, ends at position and has room, or else a new one.
-func (m *Mirror) selectFile(position Position) (*mirrorFile, error) {
+//
+// A file that ends at or below obsoleteEnd becomes the new one. Overwriting it allocates neither disk blocks nor cached pages, and its
+// fsync commits no metadata. Its old records are invalid at their new positions.
+func (m *Mirror) selectFile(position, obsoleteEnd Position) (*mirrorFile, error) {
 	if last := len(m.files) - 1; last >= 0 && m.files[last].End == position && position-m.files[last].Begin < m.fileBytes {
 		if _, err := m.fileSystem.Stat(m.getPath(m.files[last])); !errors.Is(err, fs.ErrNotExist) {
 			return &m.files[last], err
@@ -143,7 +152,17 @@ func (m *Mirror) selectFile(position Position) (*mirrorFile, error) {
 	}
 	file := mirrorFile{Range: Range{position, position}, generation: m.generation}
 	m.hasDirectory = false // It may have been deleted too.
-	created, err := m.openDurable(m.getPath(file), true)
+	isReused := len(m.files) > 0 && m.files[0].End <= obsoleteEnd
+	if isReused {
+		obsoletePath := m.getPath(m.files[0])
+		if isReused = m.fileSystem.Rename(obsoletePath, m.getPath(file)) == nil; !isReused {
+			if err := removeIfPresent(m.fileSystem, obsoletePath); err != nil {
+				return nil, err
+			}
+		}
+		m.files = slices.Delete(m.files, 0, 1)
+	}
+	created, err := m.openDurable(m.getPath(file), !isReused)
 	if err != nil {
 		return nil, errors.Join(err, removeIfPresent(m.fileSystem, m.getPath(file)))
 	}

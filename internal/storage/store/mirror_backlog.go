@@ -16,6 +16,7 @@ type mirrorBacklog struct {
 
 	mutex  sync.Mutex
 	chunks []buffer // Whole records and markers, in the order of their positions.
+	spare  []byte   // The array of a chunk that the Mirror has written.
 	begin  Position // Records that start below it are obsolete.
 }
 
@@ -30,10 +31,10 @@ func (b *mirrorBacklog) loadSource(source *Segments) error {
 		VisitRecord: func(position Position, payload []byte) error {
 			record := append(make([]byte, recordHeaderBytes, recordHeaderBytes+len(payload)), payload...)
 			sealRecord(record, position)
-			b.addRecords(buffer{position, record})
+			b.addRecords(buffer{begin: position, data: record})
 			return nil
 		},
-		visitMarker: func(position Position) { b.addRecords(buffer{position, appendMarker(nil, position)}) },
+		visitMarker: func(position Position) { b.addRecords(buffer{begin: position, data: appendMarker(nil, position)}) },
 	})
 	return err
 }
@@ -47,7 +48,8 @@ func (b *mirrorBacklog) addRecords(records buffer) {
 	if last := len(b.chunks) - 1; last >= 0 && b.chunks[last].getEnd() == records.begin && uint64(len(b.chunks[last].data)) < b.chunkBytes {
 		b.chunks[last].data = append(b.chunks[last].data, records.data...)
 	} else if len(records.data) > 0 {
-		b.chunks = append(b.chunks, buffer{records.begin, slices.Clone(records.data)})
+		b.chunks = append(b.chunks, buffer{begin: records.begin, data: append(b.spare, records.data...)})
+		b.spare = nil
 	}
 }
 
@@ -58,9 +60,13 @@ func (b *mirrorBacklog) listChunks() (_ []buffer, begin Position) {
 	return slices.Clone(b.chunks), b.begin
 }
 
+// removeBefore drops the records below position, which the caller must no longer read.
 func (b *mirrorBacklog) removeBefore(position Position) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if len(b.chunks) > 0 && b.chunks[0].getEnd() <= position && cap(b.chunks[0].data) <= maxSpareBytes {
+		b.spare = b.chunks[0].data[:0]
+	}
 	b.chunks = trimChunks(b.chunks, position)
 }
 
@@ -82,7 +88,7 @@ func (b buffer) skipRecordsBefore(position Position) buffer {
 		if length := binary.BigEndian.Uint32(b.data); length != markerLength {
 			byteCount += uint64(length)
 		}
-		b = buffer{b.begin + byteCount, b.data[byteCount:]}
+		b = buffer{begin: b.begin + byteCount, data: b.data[byteCount:]}
 	}
 	return b
 }

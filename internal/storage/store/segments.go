@@ -26,6 +26,8 @@ type Segments struct {
 	// BeforeWrite, if set, is called between the last Append that a Sync covers and its write. It can make the data durable from which
 	// those records derive. Its error fails the Sync.
 	BeforeWrite func() error
+	// BypassesCache keeps large writes out of the page cache. It suits a log whose records are rarely read soon after they are written.
+	BypassesCache bool
 
 	mutex  sync.Mutex // Guards the next group, and is never held during I/O.
 	bases  []Position // The first position of each segment file.
@@ -51,9 +53,19 @@ type Segments struct {
 type buffer struct {
 	begin Position
 	data  []byte
+	// storage is the array in which data began. It is nil if that was not reused.
+	storage []byte
 }
 
 func (b buffer) getEnd() Position { return b.begin + uint64(len(b.data)) }
+
+// getStorage returns the whole array that holds data.
+func (b buffer) getStorage() []byte {
+	if cap(b.data) > cap(b.storage) {
+		return b.data[:0]
+	}
+	return b.storage
+}
 
 func (s *Segments) getPath(base Position) string {
 	path := s.fileSystem.PathJoin(s.directory, fmt.Sprintf(segmentNameFormat, base))

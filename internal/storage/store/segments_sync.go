@@ -79,9 +79,22 @@ func (s *Segments) sealBuffer() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.open.data) > 0 {
-		s.sealed = buffer{s.open.begin, appendMarker(s.open.data, s.open.getEnd())}
-		s.open, s.spare = buffer{s.sealed.getEnd(), s.spare}, nil
+		s.sealed = s.open
+		s.sealed.data = appendMarker(s.open.data, s.open.getEnd())
+		s.open, s.spare = buffer{begin: s.sealed.getEnd(), data: alignBuffer(s.spare, s.computeNextOffset()), storage: s.spare}, nil
 	}
+}
+
+// computeNextOffset returns the offset in its file of the buffer that follows the sealed one. The caller holds both mutexes.
+func (s *Segments) computeNextOffset() uint64 {
+	offset := uint64(len(s.sealed.data))
+	if !s.needsSegment {
+		offset += s.sealed.begin - s.bases[len(s.bases)-1]
+	}
+	if offset >= s.segmentBytes {
+		return 0
+	}
+	return offset
 }
 
 func (s *Segments) writeSealed() error {
@@ -98,7 +111,14 @@ func (s *Segments) writeSealed() error {
 	}
 	offset := s.sealed.begin - s.getNewestBase()
 	markerOffset := len(s.sealed.data) - recordHeaderBytes
-	if err := writeDurably(s.file, s.sealed.data[:markerOffset], offset); err != nil {
+	writeRecords := writeAt
+	if s.BypassesCache {
+		writeRecords = writeUncached
+	}
+	if err := writeRecords(s.file, s.sealed.data[:markerOffset], offset); err != nil {
+		return err
+	}
+	if err := s.file.SyncData(); err != nil {
 		return err
 	}
 	// The marker follows the fsync, so it never vouches for data that is not durable.
@@ -118,8 +138,8 @@ func (s *Segments) writeSealed() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.recentPeakBytes = max(len(s.sealed.data), s.recentPeakBytes-s.recentPeakBytes/8)
-	if cap(s.sealed.data) <= max(maxSpareBytes, 4*s.recentPeakBytes) {
-		s.spare = s.sealed.data[:0]
+	if storage := s.sealed.getStorage(); cap(storage) <= max(maxSpareBytes, 4*s.recentPeakBytes) {
+		s.spare = storage
 	}
 	s.sealed = buffer{}
 	return nil
@@ -129,7 +149,7 @@ func (s *Segments) writeSealed() error {
 func (s *Segments) releaseBuffers() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.spare, s.open.data = nil, append([]byte(nil), s.open.data...)
+	s.spare, s.open.storage, s.open.data = nil, nil, append([]byte(nil), s.open.data...)
 }
 
 func (s *Segments) getNewestBase() Position {

@@ -77,7 +77,9 @@ func (s *Store) OpenLogs(segmentBytes uint64, ends LogEnds) error {
 	s.BackfillLog, errs[0] = openLog("backfill", ends.Backfill)
 	s.EpochLog, errs[1] = openLog("epochs", ends.Epochs)
 	s.OutboxLog, errs[2] = openLog("outbox", ends.Outbox)
-	s.BlockLog, errs[3] = store.ListSegments(s.config.FS, s.GetPath("blocks"), segmentBytes)
+	if s.BlockLog, errs[3] = store.ListSegments(s.config.FS, s.GetPath("blocks"), segmentBytes); errs[3] == nil {
+		s.BlockLog.BypassesCache = true
+	}
 	return errors.Join(errs[:]...)
 }
 

@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/nalora/nalora/internal/core/chain/damage"
 	"github.com/nalora/nalora/internal/storage/store"
@@ -22,8 +21,6 @@ const (
 	maxPages    = 2 * protocol.MaxChannelBacklog / PageEntries
 	// EntryBytes is the typical size of an encoded entry.
 	EntryBytes = 96
-	// referenceBufferBytes is the size of the allocations that references share.
-	referenceBufferBytes = 4096
 )
 
 var tagPage = codec.Tag{Domain: "OP", Version: 1}
@@ -38,8 +35,6 @@ type Outbox struct {
 	Spilled  []SpilledPage
 	resident []*Page // Full pages after the spilled ones.
 	Tail     Page    // Never full.
-	// references ends with the reference of the newest entry, and has capacity for later ones.
-	references []byte
 }
 
 // SpilledPage locates a full page in the outbox log.
@@ -86,10 +81,12 @@ func (o *Outbox) GetSize() uint64 {
 
 // AppendEntries copies entries, whose hashes are leaves.
 func (o *Outbox) AppendEntries(entries []protocol.OutboxEntry, leaves []protocol.Hash) {
-	for index, entry := range entries {
-		entry.Reference = o.copyReference(entry.Reference)
-		o.Tail.Entries = append(o.Tail.Entries, entry)
-		o.Tail.leaves = append(o.Tail.leaves, leaves[index])
+	for len(entries) > 0 {
+		previousCount := len(o.Tail.Entries)
+		count := min(len(entries), PageEntries-previousCount)
+		o.Tail.Entries, o.Tail.leaves = append(o.Tail.Entries, entries[:count]...), append(o.Tail.leaves, leaves[:count]...)
+		protocol.CopyReferences(o.Tail.Entries[previousCount:])
+		entries, leaves = entries[count:], leaves[count:]
 		if len(o.Tail.Entries) == PageEntries {
 			o.resident = append(o.resident, &Page{
 				Entries: o.Tail.Entries,
@@ -102,18 +99,6 @@ func (o *Outbox) AppendEntries(entries []protocol.OutboxEntry, leaves []protocol
 			}
 		}
 	}
-}
-
-// copyReference returns a copy of reference, which would otherwise keep its whole block in memory.
-func (o *Outbox) copyReference(reference []byte) []byte {
-	if len(reference) == 0 {
-		return nil
-	}
-	if len(o.references)+len(reference) > cap(o.references) {
-		o.references = make([]byte, 0, referenceBufferBytes)
-	}
-	o.references = append(o.references, reference...)
-	return slices.Clip(o.references[len(o.references)-len(reference):])
 }
 
 // DropAcknowledged drops the pages whose entries are all below acknowledged.
