@@ -105,6 +105,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [A batch commits to its rows](payout-batches.md)
 - [One reading of a payout file](payout-readings.md)
 - [The control total of a payout](payout-totals.md)
+- [ISO 20022 files](iso20022-files.md)
 - [One settlement in the browser](browser-sdk.md)
 - [The wallet page stores an intent, not a signed payment](wallet-intents.md)
 - [A wallet's module without a second client](wallet-module.md)

@@ -35,7 +35,7 @@ func checkAgentCommands(t *testing.T, user *terminal, socket string) {
 
 	user.environment = append(user.environment, "SSH_AUTH_SOCK="+socket)
 	user.writeFile("payroll.csv", fmt.Sprintf("recipient,amount,reference\n%s,20,a\n%[1]s,30,b\n", payee))
-	user.runCommand("pay", "payroll.csv", "--total", "50", "--wallet", "firm.key")
+	user.runCommand("pay", "payroll.csv", "--total", "50", "--yes", "--wallet", "firm.key")
 	stoppedAgent, err := net.Listen("unix", filepath.Join(filepath.Dir(socket), "stopped"))
 	require.NoError(t, err)
 	defer stoppedAgent.Close()

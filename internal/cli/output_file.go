@@ -16,6 +16,11 @@ import (
 // checkReplaceable fails unless path is absent, empty, or an earlier output of the same command, which
 // starts with one of headers. A mistyped --output therefore destroys no key and no input.
 func checkReplaceable(path string, headers ...string) error {
+	return checkFlagReplaceable("--output", path, headers...)
+}
+
+// checkFlagReplaceable is checkReplaceable for the path that the flag flagName sets.
+func checkFlagReplaceable(flagName, path string, headers ...string) error {
 	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -23,7 +28,7 @@ func checkReplaceable(path string, headers ...string) error {
 		return err
 	}
 	if !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a regular file; pass another --output", path)
+		return fmt.Errorf("%s is not a regular file; pass another %s", path, flagName)
 	}
 	file, err := os.Open(path)
 	if err != nil {
@@ -35,7 +40,7 @@ func checkReplaceable(path string, headers ...string) error {
 	if err != nil || info.Size() == 0 || slices.ContainsFunc(headers, startsFile) {
 		return err
 	}
-	return fmt.Errorf("%s exists and is not an output of this command; move it, or pass another --output", path)
+	return fmt.Errorf("%s exists and is not an output of this command; move it, or pass another %s", path, flagName)
 }
 
 // replaceFile atomically creates or replaces the file at path, with mode 0600, unless writeContent fails.

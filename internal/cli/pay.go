@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/cli/wallet/iso20022"
 	"github.com/nalora/nalora/internal/cli/wallet/payout"
 	"github.com/nalora/nalora/protocol"
 )
@@ -33,13 +34,15 @@ const (
 )
 
 type payOptions struct {
-	wallet                walletFlags
-	file                  payout.FileOptions
-	run                   payout.Options
-	outputPath, batchName string
-	followUpPath          string
-	maxFee                uint64
-	duplicateDays         int
+	wallet                   walletFlags
+	file                     payout.FileOptions
+	run                      payout.Options
+	outputPath, batchName    string
+	followUpPath             string
+	accountsPath, reportPath string
+	isConfirmed              bool
+	maxFee                   uint64
+	duplicateDays            int
 }
 
 // payoutOutput is the JSON result of pay.
@@ -48,6 +51,8 @@ type payoutOutput struct {
 	payout.Summary
 	Currency    protocol.Currency `json:"currency,omitzero"`
 	ResultsPath string            `json:"results,omitzero"`
+	// ReportPath is the pain.002 file.
+	ReportPath string `json:"status_report,omitzero"`
 	// FollowUpPath is the file with the withdrawn rows.
 	FollowUpPath string `json:"follow_up,omitzero"`
 	// IsFollowUpKept states that the file existed, and so can have corrections.
@@ -61,19 +66,21 @@ func newPayCommand() *cobra.Command {
 	options := &payOptions{run: payout.Options{BatchIdleTimeout: batchIdleTimeout, MaxClockError: maxClockError}}
 	command := &cobra.Command{
 		Use:   "pay FILE",
-		Short: "Pay every row of a CSV or .xlsx file exactly once",
-		Long: `Pay every row of a CSV or .xlsx file exactly once.
+		Short: "Pay every row of a CSV, .xlsx or pain.001 file exactly once",
+		Long: `Pay every row of a CSV, .xlsx or pain.001 file exactly once.
 
 The file has a column of addresses, a column of amounts and optionally references. It is paid only if exactly one
 column, in major or minor units, adds up to --total, for which a terminal asks. The file is validated completely before
 anything is paid, and the ledger then records its rows under the batch's name. After a crash or a timeout, run the
 same command again, on any host: no row is paid twice. Other rows under that name are refused; to correct unpaid rows,
 use --withdraw. A file that repeats recent payments is refused, and so is a finished one without --batch.
+An ISO 20022 pain.001 file has its own control sum, its MsgId names the batch, and it is answered with a pain.002 file.
 The exit code is 0 only if every row is settled, or with --withdraw if every unpaid row is withdrawn.`,
 		Example: `  nalora pay may.csv --total "13771.00 EUR" --dry-run
   nalora pay may.csv --total "13771.00 EUR"
   nalora pay may.csv --total "13771.00 EUR" --batch june --duplicate-days 20  # the same rows as last month
-  nalora pay may.csv --total "13771.00 EUR" --withdraw  # writes the unpaid rows to may.csv.follow-up.xlsx`,
+  nalora pay may.csv --total "13771.00 EUR" --withdraw  # writes the unpaid rows to may.csv.follow-up.xlsx
+  nalora pay erp.xml --accounts accounts.csv            # writes erp.pain.002.xml`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error { return options.payFile(command, arguments[0]) },
 	}
@@ -82,6 +89,10 @@ The exit code is 0 only if every row is settled, or with --withdraw if every unp
 	flags := command.Flags()
 	flags.StringVarP(&options.outputPath, "output", "o", "",
 		"the results `file` (default: may.results.csv beside may.csv, or NAME.results.csv with --batch NAME)")
+	addAccountsFlag(command, &options.accountsPath)
+	flags.StringVar(&options.reportPath, "status-report", "", "pain.001: the pain.002 `file` (default: erp.pain.002.xml beside erp.xml)")
+	flags.BoolVarP(&options.isConfirmed, "yes", "y", false,
+		"pay without asking although a recipient has no account, or its shard does not certify blocks")
 	flags.StringVar(&options.batchName, "batch", "",
 		"the `name` of this payout; a name has one set of rows, and pays each once (default: the name of FILE)")
 	flags.Uint64Var(&options.maxFee, "max-fee", 0,
@@ -118,7 +129,7 @@ func (o *payOptions) applyDefaults(command *cobra.Command, path string) {
 	o.followUpPath = filepath.Join(filepath.Dir(path), payout.BuildFollowUpName(o.batchName))
 }
 
-func (o *payOptions) payFile(command *cobra.Command, path string) error {
+func (o *payOptions) payFile(command *cobra.Command, path string) (err error) {
 	if o.wallet.delegation != "" {
 		return client.ErrReadOnly
 	}
@@ -139,6 +150,9 @@ func (o *payOptions) payFile(command *cobra.Command, path string) error {
 	if err := o.checkOutputPath(path); err != nil {
 		return err
 	}
+	if o.file.Accounts, err = readAccountTable(o.accountsPath); err != nil {
+		return err
+	}
 	wallet, err := o.wallet.openWalletWithin(command, o.run.ProgressTimeout)
 	if err != nil {
 		return err
@@ -156,13 +170,23 @@ func (o *payOptions) payFile(command *cobra.Command, path string) error {
 		o.run.Tariff.Currency = o.file.Currency
 	}
 	o.file.Network, o.file.Payer = wallet.client.GetNetwork().Genesis.ComputeNetworkID(), wallet.account.GetAddress()
+	return o.readAndRun(command, wallet, path, networkErr)
+}
+
+func (o *payOptions) readAndRun(command *cobra.Command, wallet *openedWallet, path string, networkErr error) error {
 	file, err := o.readFile(command, path)
+	if err == nil {
+		err = o.applyMessage(file)
+	}
 	switch {
 	case err != nil:
 		return err
 	case file.Refusal == nil:
 		printOmissions(command, file.Omissions)
-		return o.runFile(command, wallet, file, networkErr)
+		if err = o.runFile(command, wallet, file, networkErr); file.Message != nil && errors.Is(err, payout.ErrBatchConflict) {
+			return fmt.Errorf("%w.\nThe MsgId of a pain.001 file takes the place of --batch, and the rows also depend on --accounts", err)
+		}
+		return err
 	case networkErr != nil:
 		return file.Refusal
 	}
@@ -170,6 +194,34 @@ func (o *payOptions) payFile(command *cobra.Command, path string) error {
 		return err
 	}
 	return errors.Join(file.Refusal, err)
+}
+
+// applyMessage names the batch and the status report after the pain.001 message of file, if it is one.
+func (o *payOptions) applyMessage(file *payout.File) error {
+	switch {
+	case file.Message == nil && (o.accountsPath+o.reportPath != "" || o.file.OmitsLongRemittance || o.file.PaysEarly):
+		return errors.New("--accounts, --status-report, --omit-long-remittance and --pay-early require a pain.001 file")
+	case file.Message == nil:
+		return nil
+	case o.run.IsBatchExplicit:
+		return errors.New("--batch does not apply to a pain.001 file, whose MsgId names the batch")
+	}
+	o.batchName, o.run.IsBatchExplicit = file.GetMessageBatchName(), true
+	o.followUpPath = filepath.Join(filepath.Dir(file.Path), payout.BuildFollowUpName(o.batchName))
+	o.reportPath = cmp.Or(o.reportPath, strings.TrimSuffix(file.Path, filepath.Ext(file.Path))+".pain.002.xml")
+	if filepath.Clean(o.reportPath) == filepath.Clean(o.outputPath) {
+		return errors.New("--status-report and --output name the same file")
+	}
+	return checkFlagReplaceable("--status-report", o.reportPath, iso20022.StatusReportHeader)
+}
+
+// writeResults writes the results file, and the status report of a message.
+func (o *payOptions) writeResults(journal *payout.Journal) error {
+	err := replaceFile(o.outputPath, journal.WriteResults)
+	if o.reportPath != "" {
+		err = errors.Join(err, replaceFile(o.reportPath, journal.WriteStatusReport))
+	}
+	return err
 }
 
 // runFile runs the batch of file, or after networkErr only describes it.
@@ -190,6 +242,9 @@ func (o *payOptions) runFile(command *cobra.Command, wallet *openedWallet, file 
 			"The fee, the balance and earlier payments are not checked: "+networkErr.Error())
 	case o.run.IsDryRun:
 		o.run.OnStart = func(cost payout.Cost) error {
+			if err := o.confirmRecipients(command, wallet.client, journal); err != nil {
+				return err
+			}
 			detail := "It would pay "
 			if o.run.Withdraw {
 				detail = "It would withdraw "
@@ -198,7 +253,7 @@ func (o *payOptions) runFile(command *cobra.Command, wallet *openedWallet, file 
 		}
 		return payout.Run(command.Context(), journal, wallet.account, o.run)
 	}
-	if err = o.runPayout(command, journal, wallet.account); errors.Is(err, payout.ErrNoResult) {
+	if err = o.runPayout(command, journal, wallet); errors.Is(err, payout.ErrNoResult) {
 		return wallet.client.ExplainTimeout(wallet.account.GetAddress().Shard, err)
 	}
 	return err
@@ -254,12 +309,16 @@ func (o *payOptions) printNotices(command *cobra.Command, file *payout.File, sum
 			formatCount(summary.IdenticalRowCount, "row"))
 	}
 	if settledCount := summary.StatusCounts[client.StatusSettled]; settledCount > 0 {
-		command.PrintErrf("Skipping %s that batch %q had settled by %s. A new payout needs a new --batch name.\n",
-			formatCount(settledCount, "row"), o.batchName, summary.LastSettledTime.Format(time.RFC3339))
+		name := "--batch name"
+		if file.Message != nil {
+			name = "MsgId"
+		}
+		command.PrintErrf("Skipping %s that batch %q had settled by %s. A new payout needs a new %s.\n",
+			formatCount(settledCount, "row"), o.batchName, summary.LastSettledTime.Format(time.RFC3339), name)
 	}
 }
 
-func (o *payOptions) runPayout(command *cobra.Command, journal *payout.Journal, payer payout.Payer) error {
+func (o *payOptions) runPayout(command *cobra.Command, journal *payout.Journal, wallet *openedWallet) error {
 	var bar *progressbar.ProgressBar
 	verb := "Paying"
 	if o.run.Withdraw {
@@ -267,9 +326,13 @@ func (o *payOptions) runPayout(command *cobra.Command, journal *payout.Journal, 
 	}
 	o.run.OnStart = func(cost payout.Cost) error {
 		o.printNotices(command, journal.File, journal.Summarize())
-		if _, err := os.Stat(o.outputPath); err != nil {
-			// This proves that the path is writable before anything is paid.
-			if err := replaceFile(o.outputPath, journal.WriteResults); err != nil {
+		if err := o.confirmRecipients(command, wallet.client, journal); err != nil {
+			return err
+		}
+		_, resultsErr := os.Stat(o.outputPath)
+		if _, reportErr := os.Stat(cmp.Or(o.reportPath, o.outputPath)); resultsErr != nil || reportErr != nil {
+			// This proves that the paths are writable before anything is paid.
+			if err := o.writeResults(journal); err != nil {
 				return err
 			}
 		}
@@ -280,7 +343,7 @@ func (o *payOptions) runPayout(command *cobra.Command, journal *payout.Journal, 
 		return nil
 	}
 	o.run.OnProgress = func() { _ = bar.Add(1) }
-	runErr := payout.Run(command.Context(), journal, payer, o.run)
+	runErr := payout.Run(command.Context(), journal, wallet.account, o.run)
 	if bar == nil {
 		return runErr
 	}
@@ -288,7 +351,7 @@ func (o *payOptions) runPayout(command *cobra.Command, journal *payout.Journal, 
 		errors.Is(runErr, payout.ErrOpenBatch) {
 		return runErr
 	}
-	if err := replaceFile(o.outputPath, journal.WriteResults); err != nil {
+	if err := o.writeResults(journal); err != nil {
 		return errors.Join(runErr, err)
 	}
 	if err := errors.Join(runErr, o.reportSummary(command, journal)); err != nil {
@@ -300,13 +363,16 @@ func (o *payOptions) runPayout(command *cobra.Command, journal *payout.Journal, 
 // reportSummary prints the summary of journal, and returns an error unless the run has completed what it was asked for.
 func (o *payOptions) reportSummary(command *cobra.Command, journal *payout.Journal) (err error) {
 	summary := journal.Summarize()
-	output := payoutOutput{Summary: summary, ResultsPath: o.outputPath}
+	output := payoutOutput{Summary: summary, ResultsPath: o.outputPath, ReportPath: o.reportPath}
 	rejectedCount, withdrawnCount := summary.StatusCounts[client.StatusRejected], summary.StatusCounts[payout.StatusWithdrawn]
 	var followUpText string
 	if o.run.Withdraw && journal.IsClosed() && withdrawnCount > 0 {
 		if followUpText, err = o.writeFollowUp(journal, &output); err != nil {
 			return err
 		}
+	}
+	if o.reportPath != "" {
+		followUpText = "\nStatus report: " + o.reportPath + followUpText
 	}
 	err = o.printOutput(command, output,
 		fmt.Sprintf("%s: %s. Settled %s of %s, with %s in fees.\nResults: %s%s", formatCount(summary.RowCount, "row"),

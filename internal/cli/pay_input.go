@@ -51,6 +51,9 @@ func addInputFlags(command *cobra.Command, options *payout.FileOptions) {
 		options.ExpectedRowCount = &rowCount
 		return err
 	})
+	flags.BoolVar(&options.OmitsLongRemittance, "omit-long-remittance", false,
+		"pain.001: send only the end-to-end ID where the remittance text does not fit the reference, and keep it in the report")
+	flags.BoolVar(&options.PaysEarly, "pay-early", false, "pain.001: pay now although the requested execution date is later")
 	command.MarkFlagsMutuallyExclusive("total", "expected-total")
 }
 
@@ -123,6 +126,13 @@ func printOmissions(command *cobra.Command, omissions payout.Omissions) {
 	}
 	if len(omissions.IgnoredSheets) > 0 {
 		command.PrintErrf("Ignored sheets: %s.\n", formatList("%.40q", omissions.IgnoredSheets))
+	}
+	if len(omissions.IgnoredElements) > 0 {
+		command.PrintErrf("Ignored elements: %s.\n", formatList("%.60s", omissions.IgnoredElements))
+	}
+	if len(omissions.OmittedRemittanceIDs) > 0 {
+		command.PrintErrf("Transfers whose remittance text does not reach the payee: %s.\n",
+			formatList("%q", omissions.OmittedRemittanceIDs))
 	}
 	printLines := func(description string, lines []int) {
 		if len(lines) > 0 {

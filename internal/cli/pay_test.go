@@ -45,7 +45,7 @@ func TestKilledPayoutResumesAndReconciles(t *testing.T) {
 
 	// With shard 1 stalled the payout cannot finish, so the kill always lands midway.
 	user.signalNodes(network, syscall.SIGSTOP, "validator-1-0", "validator-1-1")
-	firstRun := user.startCommand(nil, "pay", "payout.csv", "--decimals", "2", "--total=300", "--timeout", "5m")
+	firstRun := user.startCommand(nil, "pay", "payout.csv", "--decimals", "2", "--total=300", "--yes", "--timeout", "5m")
 	user.waitUntil("a row is settled", func() bool { return user.readBalance("payee0.key") != "0" })
 	user.requireFailure("another 'nalora pay' is running", "pay", "payout.csv", "--decimals", "2", "--total=300")
 	require.NoError(t, firstRun.Process.Kill())
@@ -100,9 +100,9 @@ func TestEditedPayoutPaysNoRowTwice(t *testing.T) {
 		user.writeFile(name, "recipient,amount,reference\n"+payee+","+strings.Join(rows, "\n"+payee+",")+"\n")
 	}
 	writePayout("may.csv", "1,007", "10,rent")
-	require.Contains(t, user.runCommand("pay", "may.csv", "--total=11", "--dry-run"), "2 rows for 11 minor units (2 pending)")
+	require.Contains(t, user.runCommand("pay", "may.csv", "--total=11", "--yes", "--dry-run"), "2 rows for 11 minor units (2 pending)")
 	writePayout("may.csv", "10,rent", "100,late", "1,007")
-	batchName := user.runJSON("pay", "may.csv", "--total=111")["batch"].(string)
+	batchName := user.runJSON("pay", "may.csv", "--total=111", "--yes")["batch"].(string)
 
 	require.NoError(t, os.Remove(user.joinPath("may.results.csv")))
 	writePayout("copy.csv", "1,7", "10,rent", "100,late")
@@ -162,7 +162,7 @@ func TestHostsThatShareOnlyKeyPayEachRowOnce(t *testing.T) {
 		slices.Reverse(rows)
 		user.writeFile(host+".csv", "recipient,amount,reference\n"+strings.Join(rows, ""))
 		hosts.Go(func() error {
-			_, stderr, err := user.tryCommand("pay", host+".csv", "--total=3500", "--batch", "2027-06", "--state", host)
+			_, stderr, err := user.tryCommand("pay", host+".csv", "--total=3500", "--yes", "--batch", "2027-06", "--state", host)
 			if err != nil {
 				return fmt.Errorf("host %s: %w: %s", host, err, stderr)
 			}
@@ -181,7 +181,7 @@ func TestWithdrawnRowsArePaidOnlyByFollowUp(t *testing.T) {
 	payee := user.createWallet("payee.key", "0")
 	user.writeFile("rows.csv", "recipient,amount,reference\n"+payee+",0.07,007\n"+payee+",10,=1+1\n")
 	buildArguments := func(batchName string, flags ...string) []string {
-		return append([]string{"pay", "rows.csv", "--decimals", "2", "--total=10.07", "--batch", batchName}, flags...)
+		return append([]string{"pay", "rows.csv", "--decimals", "2", "--total=10.07", "--yes", "--batch", batchName}, flags...)
 	}
 	user.requireFailure("pass --max-fee 3", buildArguments("april", "--max-fee", "2")...)
 	user.runCommand(buildArguments("april", "--max-fee", "3")...)
@@ -208,7 +208,7 @@ func TestDryRunWithoutNetworkChecksFile(t *testing.T) {
 	user := newTerminal(t)
 	network := user.startDevnet("--shards=1", "--validators=1", "--gateways=1", "--fee=3")
 	user.writeFile("may.csv", "name,recipient,amount\nAnna,"+user.createWallet("payee.key", "0")+",2500\n")
-	require.Subset(t, user.runJSON("pay", "may.csv", "--total=2500", "--dry-run"), map[string]any{
+	require.Subset(t, user.runJSON("pay", "may.csv", "--total=2500", "--yes", "--dry-run"), map[string]any{
 		"unpaid": map[string]any{"rows": 1.0, "amount": "2500", "fees": "6"}, "ignored_columns": []any{"name"},
 	})
 	require.NoError(t, network.command.Process.Signal(syscall.SIGTERM))
@@ -260,7 +260,7 @@ func TestAmountsAreShownInCurrency(t *testing.T) {
 	user.writeFile("may.csv", "recipient,amount\n"+payee+",2500\n")
 	user.requireFailure("needs a control total", "pay", "may.csv")
 	user.requireFailure("needs a control total", "pay", "may.csv", "--decimals", "2", "--dry-run")
-	stdout, stderr, err := user.tryCommand("pay", "may.csv", "--total", "25.00 EUR")
+	stdout, stderr, err := user.tryCommand("pay", "may.csv", "--total", "25.00 EUR", "--yes")
 	require.NoError(t, err, stderr)
 	require.Contains(t, stderr, `The amounts are column B ("amount"), in minor units.`)
 	require.Contains(t, stderr, "Paying 25.00 EUR in 1 row, and 0.10 EUR in fees")

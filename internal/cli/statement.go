@@ -14,20 +14,24 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/cli/wallet/iso20022"
 	"github.com/nalora/nalora/internal/cli/wallet/jsonview"
 	"github.com/nalora/nalora/internal/cli/wallet/spreadsheet"
 	"github.com/nalora/nalora/internal/cli/wallet/statement"
 	"github.com/nalora/nalora/protocol"
 )
 
+var statementHeaders = []string{statement.CSVHeaderPrefix, statement.JSONHeader, iso20022.StatementHeader}
+
 var statementExtensions = map[string]statement.Format{
-	".csv": statement.FormatCSV, ".json": statement.FormatJSON, ".xlsx": statement.FormatXLSX,
+	".csv": statement.FormatCSV, ".json": statement.FormatJSON, ".xlsx": statement.FormatXLSX, ".xml": statement.FormatCamt053,
 }
 
 type statementOptions struct {
 	wallet                   walletFlags
 	request                  statement.Request
 	from, before, outputPath string
+	accountsPath             string
 	isFollowing              bool
 	afterSequence            uint64
 }
@@ -36,13 +40,14 @@ func newStatementCommand() *cobra.Command {
 	options := &statementOptions{}
 	command := &cobra.Command{
 		Use:   "statement",
-		Short: "Write an account's verified entries as CSV, JSON or .xlsx",
-		Long: `Write an account's verified entries as CSV, JSON or .xlsx.
+		Short: "Write an account's verified entries as CSV, JSON, .xlsx or camt.053",
+		Long: `Write an account's verified entries as CSV, JSON, .xlsx or camt.053.
 
 The exit code is 0 only if the entries are proved to be all those of the period, and only then does the
 --output file appear. If the shard has not reached --before, the command waits up to 30 s, and then fails.
 With --follow the command is a feed that runs until it is interrupted.`,
 		Example: `  nalora statement --from 2027-05-01 --before 2027-06-01 --balances --output may-statement.xlsx
+  nalora statement --from 2027-05-31 --before 2027-06-01 --format camt.053 --accounts accounts.csv
   nalora statement --follow --after 1200 --json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return options.runStatement(command) },
@@ -54,8 +59,9 @@ With --follow the command is a feed that runs until it is interrupted.`,
 	flags.BoolVar(&options.request.NeedsBalances, "balances", false,
 		"also verify all later entries, to prove the opening and closing balances of a past period")
 	flags.StringVar((*string)(&options.request.Format), "format", "",
-		`"csv", "json" or "xlsx" (default: the extension of --output, or json for standard output with --json, or else csv)`)
+		`"csv", "json", "xlsx" or "camt.053" (default: the extension of --output, or json with --json, or else csv)`)
 	flags.StringVarP(&options.outputPath, "output", "o", "", "the `file` to write (default: standard output)")
+	addAccountsFlag(command, &options.accountsPath)
 	flags.BoolVar(&options.isFollowing, "follow", false, "keep writing new entries; JSON then has one entry per line")
 	flags.Uint64Var(&options.afterSequence, "after", 0, "with --follow: resume after the entry with this `sequence` number")
 	for _, name := range []string{"from", "before", "balances", "output"} {
@@ -90,11 +96,17 @@ func (o *statementOptions) runStatement(command *cobra.Command) (err error) {
 		return err
 	}
 	if o.outputPath != "" {
-		if err := checkReplaceable(o.outputPath, statement.CSVHeaderPrefix, statement.JSONHeader); err != nil {
+		if err := checkReplaceable(o.outputPath, statementHeaders...); err != nil {
 			return err
 		}
 	}
 	if o.request.Format, err = o.selectFormat(command); err != nil {
+		return err
+	}
+	if o.accountsPath != "" && o.request.Format != statement.FormatCamt053 {
+		return fmt.Errorf("--accounts requires the format %s", statement.FormatCamt053)
+	}
+	if o.request.Accounts, err = readAccountTable(o.accountsPath); err != nil {
 		return err
 	}
 	wallet, err := o.wallet.openWallet(command)

@@ -1,6 +1,7 @@
 package payout
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/big"
@@ -16,7 +17,7 @@ const minPayoutInterval = 12 * time.Hour
 
 // checkRun refuses a run that may not do what the user intends, and otherwise returns the cost of sending the rows at openIndexes.
 func (r *runner) checkRun(ctx context.Context, openIndexes []int, account *protocol.Account) (Cost, error) {
-	if err := r.journal.checkImportedNonces(); err != nil {
+	if err := cmp.Or(r.journal.checkImportedNonces(), r.journal.checkMessageID()); err != nil {
 		return Cost{}, err
 	}
 	if r.journal.acceptResumableFile(); len(openIndexes) == 0 {
@@ -26,7 +27,7 @@ func (r *runner) checkRun(ctx context.Context, openIndexes []int, account *proto
 		return Cost{}, err
 	}
 	// Under a mistyped name every row is unpaid, so the follow-up would have the paid rows too.
-	if r.Withdraw && !r.journal.hasStarted() {
+	if r.Withdraw && !r.journal.HasStarted() {
 		return Cost{}, fmt.Errorf("batch %q has sent no row, so there is nothing to withdraw; pass the --batch of the earlier run",
 			r.journal.batchName)
 	}

@@ -1,10 +1,14 @@
 package payout
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
+	"github.com/nalora/nalora/internal/cli/wallet/iso20022"
 	"github.com/nalora/nalora/internal/cli/wallet/spreadsheet"
 	"github.com/nalora/nalora/protocol"
 )
@@ -38,6 +42,8 @@ type File struct {
 	// AmountColumn describes the column of a table that has the amounts, and Format is theirs.
 	AmountColumn string
 	Format       spreadsheet.AmountFormat
+	// Message is the pain.001 message whose transfers are the rows, or nil for a table.
+	Message *iso20022.Initiation
 	Omissions
 	// Refusal, if not nil, is why no row may be paid. See ReadRefusedFile.
 	Refusal error
@@ -56,6 +62,9 @@ type Omissions struct {
 	ZeroLines      []int    `json:"zero_lines,omitzero"`    // Rows with the amount 0.
 	TotalLines     []int    `json:"total_lines,omitzero"`   // Rows with a total that adds up.
 	NoteLines      []int    `json:"note_lines,omitzero"`    // Rows with neither an address nor an amount.
+	// IgnoredElements and OmittedRemittanceIDs concern a message. The latter has the transfers whose reference is only their ID.
+	IgnoredElements      []string `json:"ignored_elements,omitzero"`
+	OmittedRemittanceIDs []string `json:"omitted_remittance,omitzero"`
 }
 
 // FileOptions describe how a file is written, and the network that it is for.
@@ -69,22 +78,24 @@ type FileOptions struct {
 	Total, ExpectedTotal *string
 	// ExpectedRowCount, if not nil, is the number of payments.
 	ExpectedRowCount *int
-	Currency         protocol.Currency
-	ShardCount       int
-	Network          protocol.NetworkID
-	Payer            protocol.Address
+	// Accounts has the addresses of a message's accounts.
+	Accounts iso20022.Accounts
+	// OmitsLongRemittance and PaysEarly accept a message with a text that fits no reference, and with a later execution date.
+	OmitsLongRemittance, PaysEarly bool
+	Currency                       protocol.Currency
+	ShardCount                     int
+	Network                        protocol.NetworkID
+	Payer                          protocol.Address
 }
 
 // ReadFile validates the whole file at path against its control total.
 func ReadFile(path string, options FileOptions) (*File, error) {
-	if options.Total == nil && options.ExpectedTotal == nil {
-		return nil, describeMissingTotal(options.Currency)
-	}
-	return readFile(path, options)
+	return readFile(path, options, true)
 }
 
-// readFile also reads a table without a control total, as earlier releases did: by the heading of the amounts, and in options.Decimals.
-func readFile(path string, options FileOptions) (*File, error) {
+// readFile reads a table without a control total, unless needsTotal, as earlier releases did: by the heading of the amounts,
+// and in options.Decimals.
+func readFile(path string, options FileOptions, needsTotal bool) (*File, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
@@ -105,7 +116,21 @@ func readFile(path string, options FileOptions) (*File, error) {
 		return nil, err
 	}
 	file := &File{Path: path, ModificationTime: info.ModTime(), network: options.Network, payer: options.Payer}
-	if err = file.readTable(input, total, options); err == nil {
+	content := bufio.NewReader(input)
+	prefix, _ := content.Peek(content.Size()) // A later read repeats the error.
+	switch {
+	case info.Size() > spreadsheet.MaxFileBytes:
+		err = fmt.Errorf("file exceeds the limit of %d bytes", spreadsheet.MaxFileBytes)
+	case iso20022.IsXML(prefix) && needsTotal:
+		err = file.readMessage(io.LimitReader(content, spreadsheet.MaxFileBytes), total, options)
+	case iso20022.IsXML(prefix):
+		err = errors.New("no earlier release read XML")
+	case total == 0 && needsTotal:
+		return nil, describeMissingTotal(options.Currency)
+	default:
+		err = file.readTable(content, total, options)
+	}
+	if err == nil {
 		err = file.checkExpectedRowCount(options.ExpectedRowCount)
 	}
 	if err != nil {

@@ -135,6 +135,7 @@ func (j *Journal) hasWithdrawnRows(path string, options FileOptions) bool {
 	for _, index := range j.selectRows(func(state *RowState) bool { return state.Status == StatusWithdrawn }) {
 		withdrawn = append(withdrawn, j.File.Rows[index])
 	}
-	file, err := readFile(path, FileOptions{AmountFormat: j.File.Format, Currency: options.Currency, ShardCount: options.ShardCount})
+	options = FileOptions{AmountFormat: j.File.Format, Currency: options.Currency, ShardCount: options.ShardCount}
+	file, err := readFile(path, options, false)
 	return err == nil && computeCommitmentReference(file.Rows) == computeCommitmentReference(withdrawn)
 }

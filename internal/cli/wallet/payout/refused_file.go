@@ -19,14 +19,14 @@ func ReadRefusedFile(path string, options FileOptions, refusal error) (*File, er
 		return nil, refusal
 	}
 	if errors.Is(refusal, ErrNoTotal) {
-		file, err := readFile(path, options)
+		file, err := readFile(path, options, false)
 		if err == nil {
 			file.Refusal, file.IsResumable = refusal, true
 			return file, nil
 		}
 	}
 	options.SkipsDisplayChecks = true
-	file, err := readFile(path, options)
+	file, err := readFile(path, options, false)
 	if err != nil {
 		return nil, refusal
 	}
@@ -34,11 +34,12 @@ func ReadRefusedFile(path string, options FileOptions, refusal error) (*File, er
 	return file, nil
 }
 
-func (j *Journal) hasStarted() bool { return j.commitment != nil || j.hasSentRows() }
+// HasStarted reports whether the batch is known to have its commitment or a sent row.
+func (j *Journal) HasStarted() bool { return j.commitment != nil || j.hasSentRows() }
 
 // acceptResumableFile removes the Refusal of a file whose batch has started, and so has fixed its rows.
 func (j *Journal) acceptResumableFile() {
-	if j.File.IsResumable && j.hasStarted() {
+	if j.File.IsResumable && j.HasStarted() {
 		j.File.Refusal = nil
 	}
 }
@@ -46,7 +47,7 @@ func (j *Journal) acceptResumableFile() {
 // checkRefusedFile fails if the file has a Refusal, unless the run withdraws the rows at openIndexes from a batch that has started.
 func (r *runner) checkRefusedFile(ctx context.Context, openIndexes []int, account *protocol.Account) error {
 	journal := r.journal
-	switch refusal, hasStarted := journal.File.Refusal, journal.hasStarted(); {
+	switch refusal, hasStarted := journal.File.Refusal, journal.HasStarted(); {
 	case refusal == nil || (hasStarted && r.Withdraw):
 		return nil
 	case hasStarted:

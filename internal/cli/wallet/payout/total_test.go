@@ -44,6 +44,7 @@ func TestTotalDecidesColumnAndUnit(t *testing.T) {
 		{"Recipient,Amount,Ref\n@,2,450.50", "2450.50 EUR", "error: no column adds up"},
 		{"Recipient;Ref;Amount;Note\n@;b 17;18;75", "18 EUR", "1800 b 17"},
 		{"Name,Recipient,Amount\nA,@,70\nA,@,30\nA,@,100", "100 EUR", "error: lines [4]: the amount is the sum of the rows above"},
+		{"Recipient,Amount\n@,70.00\n@,30.00\n@,100.00", "100 EUR", "error: lines [4]: the amount is the sum of the rows above"},
 		{"Recipient,Amount\n@,70\n@,9\n@,70", "79 EUR", "error: lines [4]: the row repeats"},
 		{"Recipient,Amount\n@,70\n@,30\n@,100", "200 EUR", "7000; 3000; 10000"},
 		{"Name,Recipient,Amount\nA,@,1\nB,@,2\nOmar,,7", "3 EUR", "error: line 4: the recipient is"},

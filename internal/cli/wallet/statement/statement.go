@@ -1,4 +1,4 @@
-// Package statement writes an account's verified entries as CSV, JSON or a workbook, in constant memory.
+// Package statement writes an account's verified entries as CSV, JSON, a workbook or camt.053, in constant memory.
 package statement
 
 import (
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/cli/wallet/iso20022"
 	"github.com/nalora/nalora/internal/cli/wallet/jsonview"
 	"github.com/nalora/nalora/protocol"
 )
@@ -22,6 +23,8 @@ const (
 	FormatCSV  Format = "csv"
 	FormatJSON Format = "json"
 	FormatXLSX Format = "xlsx"
+	// FormatCamt053 is ISO 20022's camt.053.001.08, which always has the balances.
+	FormatCamt053 Format = "camt.053"
 )
 
 // CSVHeader and JSONHeader start a statement. A workbook has the columns of CSVHeader.
@@ -41,6 +44,8 @@ type Request struct {
 	// NeedsBalances reads all entries after Period too. Without it, the opening and closing balances are
 	// known only if there are none.
 	NeedsBalances bool
+	// Accounts has the IBANs for FormatCamt053.
+	Accounts iso20022.Accounts
 }
 
 // ParsePeriod parses two bounds, each empty, a date in UTC, or an RFC 3339 time.
@@ -74,7 +79,7 @@ func Write(ctx context.Context, output io.Writer, account *client.Account, reque
 		return nil, fmt.Errorf("the statement is incomplete: %w", err)
 	}
 	summary := jsonview.NewStatement(proved)
-	if request.NeedsBalances && summary.ClosingBalance == nil {
+	if (request.NeedsBalances || request.Format == FormatCamt053) && summary.ClosingBalance == nil {
 		// Another gateway can serve this read from an older block, so its end is that of the proved balance.
 		laterPeriod := client.Period{Start: proved.CompleteUntil, End: (proved.Current.Header.Time + 1).Time()}
 		later, err := account.ReadStatement(ctx, laterPeriod, func(*protocol.Receipt) error { return nil })

@@ -2,6 +2,7 @@ package statement
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/nalora/nalora/internal/cli/wallet/iso20022"
 	"github.com/nalora/nalora/internal/cli/wallet/jsonview"
 	"github.com/nalora/nalora/internal/cli/wallet/spreadsheet"
 	"github.com/nalora/nalora/protocol"
@@ -32,8 +34,28 @@ func newStatementWriter(output io.Writer, request Request) (statementWriter, err
 		return newJSONWriter(output), nil
 	case FormatXLSX:
 		return newWorkbookWriter(output, request.Currency)
+	case FormatCamt053:
+		// The dates are those of the zone in which the user has written the period.
+		zone := cmp.Or(request.Period.End, request.Period.Start).Location()
+		writer, err := iso20022.NewStatementWriter(request.Accounts, request.Currency, zone)
+		return &camtWriter{writer, output, request.Period.Start}, err
 	}
-	return nil, fmt.Errorf("format is %q, expected %q, %q or %q", request.Format, FormatCSV, FormatJSON, FormatXLSX)
+	return nil, fmt.Errorf("format is %q, expected %q, %q, %q or %q", request.Format, FormatCSV, FormatJSON, FormatXLSX, FormatCamt053)
+}
+
+type camtWriter struct {
+	*iso20022.StatementWriter
+	output io.Writer
+	start  time.Time
+}
+
+func (w *camtWriter) writeEntry(receipt *protocol.Receipt) error { return w.AddEntry(receipt) }
+
+func (w *camtWriter) finishStatement(summary *jsonview.Statement) error {
+	return w.Finish(w.output, iso20022.Statement{
+		Address: summary.Address, Start: w.start, End: summary.CompleteUntil,
+		OpeningBalance: *summary.OpeningBalance, ClosingBalance: *summary.ClosingBalance,
+	}, time.Now())
 }
 
 // The indexes of columns in CSVHeader.
