@@ -29,7 +29,7 @@ func (n *processNetwork) encodeClientHello() string {
 	defer serverEnd.Close()
 	go func() {
 		_ = tls.Client(clientEnd, &tls.Config{ServerName: "validator", MinVersion: tls.VersionTLS13, NextProtos: []string{
-			fmt.Sprintf("nalora/4/%s/control", n.Genesis.ComputeNetworkID()), ticket,
+			fmt.Sprintf("nalora/5/%s/control", n.Genesis.ComputeNetworkID()), ticket,
 		}}).HandshakeContext(context.Background())
 	}()
 	hello := make([]byte, 16<<10)

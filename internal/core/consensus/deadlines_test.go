@@ -67,13 +67,12 @@ func TestTimeoutsFollowSlowDisks(t *testing.T) {
 	c.requireBlocks(3, 5*time.Second)
 }
 
-func TestUncappedWriteLatencyShowsASlowDisk(t *testing.T) {
+func TestWriteLatencyShowsASlowDisk(t *testing.T) {
 	c := startLedCluster(t, []uint64{1, 1, 1, 1})
 	c.syncDelay = 300 * time.Millisecond
 	c.requireBlocks(3*writeLatencyWeight, 2*time.Minute)
 	status := c.nodes[3].getStatus()
-	assert.InEpsilon(t, c.syncDelay, status.UncappedWriteLatency, 0.1)
-	assert.LessOrEqual(t, status.WriteLatency, maxWriteLatencySample)
+	assert.InEpsilon(t, c.syncDelay, status.WriteLatency, 0.1)
 }
 
 // Pings do not show a delay that only proposals have, as on a link with little bandwidth.

@@ -63,6 +63,13 @@ func countTermsToThird(document *protocol.StakeDocument, leaderIndexes []int) (t
 	return termCount
 }
 
+// GetLeader returns the member of committee that leads view. For the view of a closing certificate and the next committee, it is the
+// first leader of the new epoch, which continues the rotation.
+func GetLeader(committee *protocol.Committee, view uint64) peer.ID {
+	indexes := ListLeaderIndexes(&committee.Document)
+	return committee.Directory.NodeKeys[indexes[GetTerm(view)%uint64(len(indexes))]]
+}
+
 func (s *epochState) getLeaderIndex(view uint64) int {
 	return s.leaderIndexes[GetTerm(view)%uint64(len(s.leaderIndexes))]
 }

@@ -83,12 +83,13 @@ func TestRoundTripOfAFullBlockCountsAsBusyTime(t *testing.T) {
 	assert.Equal(t, 15*time.Millisecond, block.computeBusyTime(promisedRoundTrip))
 }
 
-func TestLeaderThatProposesAsFastAsTheDisksAllowIsReplaced(t *testing.T) {
+func TestLeaderThatProposesAsFastAsTheDisksAllowStays(t *testing.T) {
 	c := startLedCluster(t, stallStakes)
-	c.nodes[0].proposalDelay, c.nodes[1].proposalDelay = -testBlockInterval, MinBlockInterval-testBlockInterval
+	term := c.nodes[6].getTerm()
+	c.nodes[0].proposalDelay = -testBlockInterval
 	_, blockCount := c.measureWorkGap(2 * paceWindow)
-	assert.Less(t, blockCount, 2*maxWindowBlocks)
-	assert.Equal(t, 1, c.getLeader().index)
+	assert.Greater(t, blockCount, 200)
+	assert.Equal(t, term, c.nodes[6].getTerm())
 }
 
 func TestLeaderThatOmitsANoticeIsReplacedAlsoAtFullSpeed(t *testing.T) {
@@ -119,4 +120,18 @@ func TestIdleLeaderWhoseClockIsBehindByTheAllowedDriftStays(t *testing.T) {
 	}
 	c.RunFor(10 * time.Second)
 	assert.Equal(t, term, c.nodes[6].getTerm())
+}
+
+func TestMemberThatTrailsDoesNotComplainAboutTheBlockTime(t *testing.T) {
+	c := startLedCluster(t, stallStakes)
+	trailing := c.nodes[6]
+	trailing.isFetching = true
+	c.postponeExecution = func(node *testNode, _ []byte) error {
+		if node == trailing {
+			return ErrInProgress
+		}
+		return nil
+	}
+	require.False(t, c.RunUntil(5*time.Second, func() bool { return trailing.engine.pace.isComplaining }))
+	require.Greater(t, c.getTime().Sub(trailing.tip.Certified.Header.Time.Time()), 4*time.Second)
 }

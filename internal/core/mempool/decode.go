@@ -54,6 +54,7 @@ func decodeEntry(payload []byte) (*entry, error) {
 	}
 	return &entry{
 		id: batch.ComputeID(), salt: batch.Salt, transactions: batch.Transactions, hints: batch.Hints, size: batch.ComputeSize(),
+		isInline: batch.IsInline,
 	}, nil
 }
 

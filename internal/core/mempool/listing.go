@@ -14,6 +14,9 @@ import (
 // that only it has seen. Members therefore tell each other which batches are waiting. A batch that a third of the stake lists
 // is endorsed: an honest member has it from that gateway, and every member fetches it. A batch that a quorum lists is confirmed:
 // the honest members among those are a third, so the leader is fetching it too.
+//
+// Faulty leaders can keep honest members catching up, while the quorum needs them. So a member echoes an endorsed batch that it has
+// been unable to obtain or verify. An echo counts as a listing, but causes no further echo.
 
 const (
 	// ListingDelay is how long a gateway waits before a member lists its batches, and the time between two lists.
@@ -27,7 +30,7 @@ const (
 	maxFetchedCost = 2 * MaxBatchCost
 )
 
-var tagWaitingList = codec.Tag{Domain: "BW", Version: 1}
+var tagWaitingList = codec.Tag{Domain: "BW", Version: 2}
 
 // BatchReference names a batch and the gateway that sent it.
 type BatchReference struct {
@@ -36,22 +39,29 @@ type BatchReference struct {
 	Cost    uint64
 }
 
+// ListedBatch is an element of a WaitingList.
+type ListedBatch struct {
+	BatchReference
+	IsEcho bool // The sender has no verified copy.
+}
+
 func newReference(queue *source, queued *entry) BatchReference {
 	return BatchReference{Gateway: queue.id, ID: queued.id, Cost: uint64(queued.getCost())}
 }
 
 // WaitingList is a payload of peer.TopicNotice. It replaces the previous list of its sender.
 type WaitingList struct {
-	Batches []BatchReference
+	Batches []ListedBatch
 }
 
 // Code implements codec.Value.
 func (l *WaitingList) Code(c *codec.Codec) {
 	c.Tag(tagWaitingList)
-	codec.List(c, &l.Batches, MaxGatewayBatches, func(batch *BatchReference, c *codec.Codec) {
+	codec.List(c, &l.Batches, MaxGatewayBatches, func(batch *ListedBatch, c *codec.Codec) {
 		batch.Gateway.Code(c)
 		batch.ID.Code(c)
 		c.Varint(&batch.Cost)
+		c.Bool(&batch.IsEcho)
 	})
 }
 
@@ -61,10 +71,11 @@ func IsWaitingList(payload []byte) bool { return hasTag(payload, tagWaitingList)
 // Listing is a batch that at least one member lists.
 type Listing struct {
 	BatchReference
-	Members     []peer.ID
-	stake       uint64 // Of Members.
-	isEndorsed  bool
-	confirmedAt time.Time // Zero unless Members are a quorum.
+	Holders     []peer.ID // The members that list it without an echo.
+	members     []peer.ID
+	stake       uint64    // Of members.
+	endorsedAt  time.Time // Zero unless it is endorsed.
+	confirmedAt time.Time // Zero unless members are a quorum.
 }
 
 type memberList struct {
@@ -81,63 +92,96 @@ type listingState struct {
 	unqueued []*Listing
 }
 
-// BuildWaitingList returns the oldest verified batches of each gateway that has been waiting since before waitingSince.
+// GetListingTime returns the earliest time since which a batch that BuildWaitingList may list has been waiting, or zero.
+func (p *Pool) GetListingTime(now time.Time) time.Time {
+	earliest := p.GetWaitingSince(now)
+	for _, listed := range p.listing.unqueued {
+		earliest = peer.PickEarliest(earliest, listed.endorsedAt)
+	}
+	return earliest
+}
+
+// BuildWaitingList returns the oldest verified batches of each gateway that has been waiting since before waitingSince, and the echoes
+// of the batches that were endorsed by then. A lagging validator cannot tell what is consumed, and lists only endorsed batches.
 func (p *Pool) BuildWaitingList(now, waitingSince time.Time) (list WaitingList) {
-	gateways := p.listGateways()
+	gateways, unverified := p.listGateways(), slices.Clone(p.listing.unqueued)
 	for _, queue := range gateways {
 		if since := queue.getWaitingSince(); since.IsZero() || since.After(waitingSince) {
 			continue
 		}
 		entries := p.listProposable(now, queue)
 		for _, queued := range entries[:min(len(entries), listedBatchesPerGateway, MaxGatewayBatches/len(gateways))] {
-			if queued.state == stateValid {
-				list.Batches = append(list.Batches, newReference(queue, queued))
+			reference := newReference(queue, queued)
+			if queued.state == stateValid && (queued.isEndorsed || !p.isLagging) {
+				list.Batches = append(list.Batches, ListedBatch{BatchReference: reference})
+			} else if listed := p.listing.listings[reference]; listed != nil && queued.isEndorsed {
+				unverified = append(unverified, listed)
 			}
 		}
 	}
+	for _, listed := range unverified {
+		if len(list.Batches) < MaxGatewayBatches && !listed.endorsedAt.After(waitingSince) && p.isHeldByThird(listed) {
+			list.Batches = append(list.Batches, ListedBatch{BatchReference: listed.BatchReference, IsEcho: true})
+		}
+	}
 	return list
+}
+
+func (p *Pool) isHeldByThird(listed *Listing) bool {
+	var stake uint64
+	for _, holder := range listed.Holders {
+		stake += p.listing.lists[holder].stake
+	}
+	return protocol.IntersectsQuorums(stake, p.listing.totalStake)
 }
 
 // ApplyWaitingList replaces the list of member, which may be this validator and holds stake of totalStake.
 func (p *Pool) ApplyWaitingList(now time.Time, member peer.ID, list WaitingList, stake, totalStake uint64) {
 	isListed := make(map[BatchReference]bool, len(list.Batches))
 	for _, batch := range list.Batches {
-		isListed[batch] = true
+		isListed[batch.BatchReference] = true
 	}
 	p.withdrawList(member, func(batch BatchReference) bool { return !isListed[batch] })
 	p.listing.lists[member], p.listing.totalStake = memberList{list, stake, now}, totalStake
 	for _, batch := range list.Batches {
-		listed := p.listing.listings[batch]
+		listed := p.listing.listings[batch.BatchReference]
 		if listed == nil {
-			listed = &Listing{BatchReference: batch}
-			p.listing.listings[batch] = listed
+			listed = &Listing{BatchReference: batch.BatchReference}
+			p.listing.listings[batch.BatchReference] = listed
 		}
-		if !slices.Contains(listed.Members, member) {
-			listed.Members, listed.stake = append(listed.Members, member), listed.stake+stake
+		if !slices.Contains(listed.members, member) {
+			listed.members, listed.stake = append(listed.members, member), listed.stake+stake
+		}
+		if listed.Holders = deleteID(listed.Holders, member); !batch.IsEcho {
+			listed.Holders = append(listed.Holders, member)
 		}
 		if listed.confirmedAt.IsZero() && protocol.IsQuorum(listed.stake, totalStake) {
 			listed.confirmedAt = now
 		}
-		if !listed.isEndorsed && protocol.IntersectsQuorums(listed.stake, totalStake) {
-			listed.isEndorsed, p.listing.unqueued = true, append(p.listing.unqueued, listed)
+		if listed.endorsedAt.IsZero() && protocol.IntersectsQuorums(listed.stake, totalStake) {
+			listed.endorsedAt, p.listing.unqueued = now, append(p.listing.unqueued, listed)
 		}
 	}
+}
+
+func deleteID(ids []peer.ID, deleted peer.ID) []peer.ID {
+	return slices.DeleteFunc(ids, func(id peer.ID) bool { return id == deleted })
 }
 
 // withdrawList removes member from the listings of the selected batches of its list.
 func (p *Pool) withdrawList(member peer.ID, isSelected func(BatchReference) bool) {
 	list := p.listing.lists[member]
 	for _, batch := range list.Batches {
-		listed := p.listing.listings[batch]
-		if listed == nil || !isSelected(batch) || !slices.Contains(listed.Members, member) {
+		listed := p.listing.listings[batch.BatchReference]
+		if listed == nil || !isSelected(batch.BatchReference) || !slices.Contains(listed.members, member) {
 			continue
 		}
-		listed.Members = slices.DeleteFunc(listed.Members, func(id peer.ID) bool { return id == member })
+		listed.members, listed.Holders = deleteID(listed.members, member), deleteID(listed.Holders, member)
 		if listed.stake -= list.stake; !protocol.IsQuorum(listed.stake, p.listing.totalStake) {
 			listed.confirmedAt = time.Time{}
 		}
-		if len(listed.Members) == 0 {
-			delete(p.listing.listings, batch)
+		if len(listed.members) == 0 {
+			delete(p.listing.listings, batch.BatchReference)
 		}
 	}
 }
@@ -158,7 +202,7 @@ func (p *Pool) updateListings(now time.Time) {
 	})
 	p.listing.unqueued = slices.DeleteFunc(p.listing.unqueued, func(listed *Listing) bool {
 		if !protocol.IntersectsQuorums(listed.stake, p.listing.totalStake) || p.isConsumed(listed.ID) {
-			listed.isEndorsed = false
+			listed.endorsedAt = time.Time{}
 			return true
 		}
 		held := p.entries[listed.ID]
@@ -183,7 +227,7 @@ func (p *Pool) queueEndorsed(now time.Time, queue *source, endorsed *entry) {
 	queue.insertEntry(queue.countEndorsed(), endorsed)
 }
 
-// ListMissingEndorsed returns each gateway's first endorsed batches that the pool lacks. Their Members should be asked for them.
+// ListMissingEndorsed returns each gateway's first endorsed batches that the pool lacks. Their Holders should be asked for them.
 func (p *Pool) ListMissingEndorsed() (missing []*Listing) {
 	costs := map[peer.ID]uint64{}
 	for _, listed := range p.listing.unqueued {

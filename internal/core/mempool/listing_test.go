@@ -17,10 +17,14 @@ const memberCount = 7
 
 var listedAt = startTime.Add(ListingDelay)
 
+func newListedBatch(gateway byte, id protocol.Hash, cost uint64) ListedBatch {
+	return ListedBatch{BatchReference: BatchReference{Gateway: peer.ID{gateway}, ID: id, Cost: cost}}
+}
+
 // buildList lists batches of gateway 1.
 func buildList(ids ...protocol.Hash) (list WaitingList) {
 	for _, id := range ids {
-		list.Batches = append(list.Batches, BatchReference{Gateway: peer.ID{1}, ID: id, Cost: minBatchCost})
+		list.Batches = append(list.Batches, newListedBatch(1, id, minBatchCost))
 	}
 	return list
 }
@@ -73,7 +77,7 @@ func TestLeaderProposesABatchThatItsGatewayHasWithheldOnceAThirdListsIt(t *testi
 	require.Empty(t, f.ListMissingEndorsed(), "faulty members alone can list it")
 	f.applyLists(listedAt, 3, buildList(id))
 	require.Len(t, f.ListMissingEndorsed(), 1)
-	require.NoError(t, f.AddFetched(listedAt, f.ListMissingEndorsed()[0].Members[0], payload, isAnyBatch))
+	require.NoError(t, f.AddFetched(listedAt, f.ListMissingEndorsed()[0].Holders[0], payload, isAnyBatch))
 	f.Tick(listedAt)
 	f.verifyAll()
 	require.Empty(t, f.ListMissingEndorsed())
@@ -133,13 +137,49 @@ func TestFloodThatBypassesTheLeaderIsFetchedInParts(t *testing.T) {
 	f := newFixture()
 	var list WaitingList
 	for index := range byte(listedBatchesPerGateway) {
-		list.Batches = append(list.Batches, BatchReference{Gateway: peer.ID{1}, ID: protocol.Hash{index}, Cost: MaxBatchCost})
+		list.Batches = append(list.Batches, newListedBatch(1, protocol.Hash{index}, MaxBatchCost))
 	}
-	list.Batches = append(list.Batches, BatchReference{Gateway: peer.ID{2}, ID: protocol.Hash{255}, Cost: minBatchCost})
+	list.Batches = append(list.Batches, newListedBatch(2, protocol.Hash{255}, minBatchCost))
 	f.applyLists(time.Unix(1e9, 0), 3, list)
 	missing := f.ListMissingEndorsed()
 	require.Len(t, missing, maxFetchedCost/MaxBatchCost+1)
 	require.Equal(t, peer.ID{2}, missing[len(missing)-1].Gateway)
+}
+
+func TestMemberEchoesABatchThatAThirdHoldsAndItCannotVerify(t *testing.T) {
+	for name, prepareMember := range map[string]func(f *fixture){
+		"missing": func(*fixture) {},
+		"lagging": func(f *fixture) {
+			f.SetLagging(true)
+			f.addBatches(t, 1, 2, 1)
+		},
+		"cleared": func(f *fixture) { f.addBatches(t, 1, 1, 1) },
+	} {
+		f := newFixture()
+		held := buildList(newFixture().addBatches(t, 1, 1, 1)...)
+		echoed := WaitingList{Batches: []ListedBatch{{BatchReference: held.Batches[0].BatchReference, IsEcho: true}}}
+		prepareMember(f)
+		if f.applyLists(listedAt, 3, held); name == "cleared" {
+			f.Clear()
+		}
+		require.Empty(t, f.BuildWaitingList(listedAt, startTime).Batches, "%s: the member first tries to obtain it", name)
+		require.Equal(t, echoed, f.BuildWaitingList(listedAt, listedAt), name)
+		f.applyLists(listedAt, 1, echoed)
+		require.Empty(t, f.BuildWaitingList(listedAt, listedAt).Batches, "%s: an echo causes no echo", name)
+	}
+}
+
+func TestEchoesConfirmABatchAndAreNotAskedForIt(t *testing.T) {
+	f := newFixture()
+	payload, id := encodeBatch(validTransfer)
+	echoed := buildList(id)
+	echoed.Batches[0].IsEcho = true
+	f.applyLists(listedAt, 5, echoed)
+	f.applyLists(listedAt, 3, buildList(id))
+	require.Equal(t, []peer.ID{{100}, {101}, {102}}, f.ListMissingEndorsed()[0].Holders)
+	require.NoError(t, f.AddFetched(listedAt, peer.ID{100}, payload, isAnyBatch))
+	f.Tick(listedAt)
+	require.Equal(t, startTime, f.GetConfirmedWaitingSince())
 }
 
 func FuzzWaitingList(f *testing.F) { codectest.Fuzz(f, new(buildList(protocol.Hash{1}))) }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 // dropExecuted returns what follows the transactions of e at the start of executed, and calls visit with the index in e of each.
@@ -50,9 +49,5 @@ func (p *Pool) ServeBatch(now time.Time, requester peer.ID, id protocol.Hash) []
 			p.penalizeSources(now, requested)
 		}
 	}
-	if requested.payload == nil {
-		batch := &Batch{Salt: requested.salt, Transactions: requested.transactions, Hints: requested.hints}
-		requested.payload = codec.Append(make([]byte, 0, requested.size), batch)
-	}
-	return requested.payload
+	return requested.getPayload()
 }

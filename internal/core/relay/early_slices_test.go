@@ -52,6 +52,5 @@ func TestEarlyOfferSurvivesAFloodFromAnotherSender(t *testing.T) {
 	}
 	require.Len(t, proposer.earlyOffers, 1+maxEarlySlices)
 	h.appendBlock(h.chains[destinationShard], protocol.Body{Slices: []protocol.Slice{source.BuildSlice(destinationShard, 0, 0, 1)}})
-	creditCount, _ := proposer.CountPending()
-	require.Equal(t, 2, creditCount)
+	require.Equal(t, 2, countPendingCredits(proposer))
 }

@@ -159,3 +159,14 @@ func (h *harness) getCreditedAmount() int {
 func (h *harness) getAcknowledgedCount() int {
 	return int(h.chains[sourceShard].State.Head().Channels[destinationShard].Acknowledged)
 }
+
+// countPendingCredits returns the number of buffered credits beyond the state's head.
+func countPendingCredits(r *Relay) (creditCount int) {
+	_, head := r.alignInboxes()
+	for _, channel := range r.inbound {
+		if channel != nil {
+			creditCount += int(channel.getEnd().Index - getCursor(head, channel.source).Index)
+		}
+	}
+	return creditCount
+}

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"slices"
+
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/protocol"
 )
@@ -73,18 +75,10 @@ func (r *Relay) CollectSlices(creditLimit int) (collected []protocol.Slice) {
 	return collected
 }
 
-// CountPending returns the number of buffered credits beyond the state's head, and whether
-// CollectSlices would return a slice, which may be without credits.
-func (r *Relay) CountPending() (creditCount int, hasSlices bool) {
+// HasPendingSlices reports whether CollectSlices would return a slice, which may be without credits.
+func (r *Relay) HasPendingSlices() bool {
 	_, head := r.alignInboxes()
-	for _, channel := range r.inbound {
-		if channel == nil {
-			continue
-		}
-		if known := getProgress(head, channel.source); len(known.dropKnownSegments(channel.segments)) > 0 {
-			creditCount += int(channel.getEnd().Index - known.cursor.Index)
-			hasSlices = true
-		}
-	}
-	return creditCount, hasSlices
+	return slices.ContainsFunc(r.inbound, func(channel *inboundChannel) bool {
+		return channel != nil && len(getProgress(head, channel.source).dropKnownSegments(channel.segments)) > 0
+	})
 }

@@ -46,9 +46,8 @@ func TestBacklogsOfAllSourcesShareTheCreditLimit(t *testing.T) {
 		entryCounts[source] = 5000
 	}
 	relay, chain := newBackloggedRelay(t, entryCounts)
-	creditCount, hasSlices := relay.CountPending()
-	require.True(t, hasSlices)
-	require.Equal(t, 75000, creditCount)
+	require.True(t, relay.HasPendingSlices())
+	require.Equal(t, 75000, countPendingCredits(relay))
 	servedSources := map[protocol.ShardID]bool{}
 	for range selectionShardCount {
 		for _, limit := range []int{MaxCreditLimit / 6, MaxCreditLimit} {

@@ -180,8 +180,7 @@ func TestAbandonedBlockLosesNeitherBufferedCreditsNorTheirWait(t *testing.T) {
 	executeBlock(source.BuildSlice(destinationShard, 0, 0, 2))
 	destination.State.Rollback()
 	executeBlock()
-	creditCount, _ := member.CountPending()
-	require.Equal(t, 1, creditCount)
+	require.Equal(t, 1, countPendingCredits(member))
 }
 
 func TestSenderOfAnInvalidSliceIsIgnored(t *testing.T) {

@@ -44,6 +44,9 @@ func (f *fetcher) requireBatches(now time.Time, leader peer.ID, ids []protocol.H
 // requireEndorsedBatches requests the endorsed batches that the pool lacks from the members that list them, and returns the time of
 // the next attempt. Batches that are due together go to the same members.
 func (f *fetcher) requireEndorsedBatches(now time.Time) (retryAt time.Time) {
+	if f.syncer.IsSkippingBlocks() {
+		return time.Time{}
+	}
 	var holders []peer.ID
 	dueIDs := map[peer.ID][]protocol.Hash{}
 	for _, listed := range f.pool.ListMissingEndorsed() {
@@ -56,10 +59,10 @@ func (f *fetcher) requireEndorsedBatches(now time.Time) (retryAt time.Time) {
 			}
 		}
 		var preferred peer.ID
-		if len(holders) > 0 && slices.Contains(listed.Members, holders[0]) {
+		if len(holders) > 0 && slices.Contains(listed.Holders, holders[0]) {
 			preferred = holders[0]
 		}
-		for _, holder := range f.listedSources.SelectSources(now, &state.Request, preferred, listed.Members) {
+		for _, holder := range f.listedSources.SelectSources(now, &state.Request, preferred, listed.Holders) {
 			if len(dueIDs[holder]) == 0 {
 				holders = append(holders, holder)
 			}

@@ -41,14 +41,14 @@ func TestPoolThatReachesNoLeaderReleasesWaitersAndKeepsTheirTransactions(t *test
 	f := newFixture(t)
 	repeated := f.submit(f.sendUntilUndelivered())
 	added := f.submit(newContent(2, 1).Sign(signingKey))
-	f.advanceTime(batchInterval)
+	f.advanceTime(batchTimeout)
 	require.Len(t, f.commitBlock(2).Receipts, 2)
 	require.Equal(t, undeliveredOutcomes, repeated.TakeOutcomes())
 	require.Equal(t, undeliveredOutcomes, added.TakeOutcomes())
 
 	f.advanceTime(0)
 	target := f.submit(newContent(3, 1).Sign(signingKey))
-	f.advanceTime(maxBatchInterval)
+	f.advanceTime(batchTimeout)
 	block := f.commitBlock(1)
 	require.Equal(t, []subscription.Outcome{{Block: block}}, target.TakeOutcomes(), "a consumed batch ends the condition")
 }

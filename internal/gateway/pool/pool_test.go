@@ -183,47 +183,39 @@ func listRecipients(messages []peertest.Message) (recipients []peer.ID) {
 	return recipients
 }
 
-func TestIdlePoolSendsAtOnceAndThenPacesBatches(t *testing.T) {
+func TestFeedReleasesOneBatchPerMessage(t *testing.T) {
 	f := newFixture(t)
 	f.submit(newContent(1, 1).Sign(signingKey))
 	f.advanceTime(0)
-	require.Equal(t, []peer.ID{firstMember, {2}}, listRecipients(f.messages))
+	require.Equal(t, []peer.ID{firstMember, {2}}, listRecipients(f.messages), "an idle pool sends at once")
 	for nonce := range uint64(3) {
 		f.submit(newContent(1, 2+nonce).Sign(signingKey))
-		f.advanceTime(batchInterval / 4)
+		f.advanceTime(time.Millisecond)
 		require.Empty(t, f.messages)
 	}
 	require.Len(t, f.unverified, 3, "the signatures share one check")
-	require.Equal(t, f.now.Add(batchInterval/4-verificationLead), f.Tick(f.now))
-	f.advanceTime(batchInterval/4 - verificationLead)
-	require.Empty(t, f.messages)
-	require.Equal(t, f.now.Add(verificationLead), f.Tick(f.now))
-	f.advanceTime(verificationLead)
+	f.ObserveFeed(f.now)
+	f.advanceTime(0)
 	require.Len(t, f.received, 2)
 	require.Len(t, f.received[1].Transactions, 3)
+	f.submit(newContent(1, 5).Sign(signingKey))
+	require.Equal(t, f.now.Add(batchTimeout), f.Tick(f.now))
+	f.advanceTime(batchTimeout)
+	require.Len(t, f.received, 3, "a silent feed holds no batch beyond batchTimeout")
 }
 
-func TestBusyGatewaySendsBatchesMoreOften(t *testing.T) {
+func TestDueBatchWaitsForOnlyOneSignatureCheck(t *testing.T) {
 	f := newFixture(t)
-	f.submitVerified(1, 1, busyBatchTransactions)
-	f.advanceTime(0)
-	f.submitVerified(2, 1, 1)
-	f.advanceTime(0)
-	require.Equal(t, f.now.Add(busyBatchInterval), f.Tick(f.now))
-}
-
-func TestSlowBlocksSpaceSmallBatches(t *testing.T) {
-	const commitInterval = 180 * time.Millisecond
-	f := newFixture(t)
-	f.submit(newContent(1, 1).Sign(signingKey))
-	f.advanceTime(0)
-	f.advanceTime(commitInterval)
-	f.commitBlock(1)
-	f.submit(newContent(1, 2).Sign(signingKey))
-	f.advanceTime(0)
-	f.submitVerified(1, 3, 1)
-	f.advanceTime(0)
-	require.Equal(t, f.now.Add(commitInterval/batchesPerBlock), f.Tick(f.now))
+	f.config.VerifierCount = 1
+	f.submitVerified(1, 1, 1)
+	for nonce := range uint64(2) {
+		f.submit(newContent(2, 1+nonce).AttachSignature(protocol.Signature{1}))
+		require.Empty(t, f.mailbox.TakeAll())
+		f.Tick(f.now)
+		f.now = f.now.Add(time.Millisecond)
+		f.executor.RunAll(f.now)
+	}
+	require.Equal(t, []peer.ID{firstMember, {2}}, listRecipients(f.mailbox.TakeAll()))
 }
 
 func TestUnconsumedBatchGoesToNewMembers(t *testing.T) {
@@ -261,9 +253,9 @@ func TestStalledShardGetsNoNewBatchesUntilItCommits(t *testing.T) {
 	f := newFixture(t)
 	for sender := range 200 {
 		f.submitVerified(sender, 1, 1)
-		f.advanceTime(batchInterval)
+		f.advanceTime(batchTimeout)
 	}
-	require.Len(t, f.received, 1+int(stallTimeout/batchInterval))
+	require.Len(t, f.received, 1+int(stallTimeout/batchTimeout))
 	executedCount := len(f.commitBlock(200).Receipts)
 	f.advanceTime(0)
 	require.Equal(t, 200, executedCount+len(f.commitBlock(200).Receipts))
@@ -292,7 +284,7 @@ func TestForgedTransactionIsNeverSentAndLearnsNoReceipt(t *testing.T) {
 	content.Key = signingKey.PublicKey()
 	forged := f.submit(content.AttachSignature(protocol.Signature{1}))
 	f.commitBlock(1)
-	f.advanceTime(batchInterval)
+	f.advanceTime(batchTimeout)
 	require.Empty(t, f.messages)
 	require.Equal(t, []subscription.Outcome{{Err: protocol.ErrInvalidSignature}}, forged.TakeOutcomes())
 }
@@ -390,7 +382,7 @@ func TestUnconsumedBatchesFillThePoolWithinTheValidatorsLimits(t *testing.T) {
 	for sender := range capacity {
 		f.submitVerified(sender, 1, 1)
 		if sender < 2*mempool.MaxGatewayBatches {
-			f.now = f.now.Add(batchInterval)
+			f.now = f.now.Add(batchTimeout)
 			f.FinishCommit(f.now, nil)
 			f.holdWindowAtMaximum()
 			f.Tick(f.now)
@@ -427,7 +419,7 @@ func TestEverySubmissionGetsExactlyOneCorrectOutcome(t *testing.T) {
 				}
 			},
 			"wait": func(t *rapid.T) {
-				f.advanceTime(rapid.SampledFrom([]time.Duration{0, batchInterval, 2 * time.Second}).Draw(t, "duration"))
+				f.advanceTime(rapid.SampledFrom([]time.Duration{0, batchTimeout, 2 * time.Second}).Draw(t, "duration"))
 			},
 			"commit": func(*rapid.T) { f.commitBlock(1) },
 			"lose":   func(*rapid.T) { f.received = nil },

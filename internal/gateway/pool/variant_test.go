@@ -34,7 +34,7 @@ func TestSigningsOfOnePaymentShareOneReceiptAndTheShardSeesOne(t *testing.T) {
 	f.submit(otherPayment)
 	f.advanceTime(0)
 	targets = append(targets, f.submit(f.signPayment(1, 3*time.Hour, signingKey)))
-	f.advanceTime(batchInterval)
+	f.advanceTime(batchTimeout)
 	require.Equal(t, []protocol.Hash{first.ID, otherPayment.ID}, f.listReceivedIDs())
 	block := f.commitBlock(2)
 	var outcomes []subscription.Outcome
@@ -70,10 +70,10 @@ func TestNextSigningReplacesOneThatTheShardSkips(t *testing.T) {
 	expiring := f.submit(f.signPayment(1, time.Millisecond, signingKey), f.signPayment(1, 2*time.Millisecond, signingKey))
 	target := f.submit(valid)
 	f.advanceTime(0)
-	f.advanceTime(batchInterval)
+	f.advanceTime(batchTimeout)
 	require.Empty(t, f.commitBlock(1).Receipts)
 	require.Equal(t, []subscription.Outcome{{Err: errExpired}, {Index: 1, Err: errExpired}}, expiring.TakeOutcomes())
-	f.advanceTime(maxBatchInterval)
+	f.advanceTime(batchTimeout)
 	require.Equal(t, []protocol.Hash{valid.ID}, f.listReceivedIDs())
 	require.Equal(t, []subscription.Outcome{{Block: f.commitBlock(1)}}, target.TakeOutcomes())
 }
@@ -84,7 +84,7 @@ func TestSigningIsNotSentIfItsPaymentExecutesDuringItsSignatureCheck(t *testing.
 	f.advanceTime(0)
 	late := f.submit(f.signPayment(1, 2*time.Hour, signingKey))
 	f.commitBlock(1)
-	f.advanceTime(batchInterval)
+	f.advanceTime(batchTimeout)
 	require.Empty(t, f.messages)
 	require.Equal(t, []subscription.Outcome{{Err: ErrConsumed}}, late.TakeOutcomes())
 }

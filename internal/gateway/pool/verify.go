@@ -16,27 +16,22 @@ const (
 	verifierJobEntries  = 1024
 )
 
-// Entries wait for their check until verificationLead before the next batch, which they could not precede anyway, or until they
-// amount to 1/checksPerBatch of the previous batch, and to at least minPromptEntries. A signature costs several times as much alone
-// as in a group.
+// Entries wait for their check until the next batch is due, or until they amount to 1/checksPerBatch of the previous batch, and to at
+// least minPromptEntries. A signature costs several times as much alone as in a group.
 const (
 	minPromptEntries = 64
 	checksPerBatch   = 2
-	verificationLead = 2 * time.Millisecond
 )
 
-// findVerificationTime returns when to check the unverified entries. The zero time means at once.
-func (p *Pool) findVerificationTime() time.Time {
+// isVerifierJobDue also holds without unverified entries.
+func (p *Pool) isVerifierJobDue() bool {
 	entryCount := 0
 	for _, request := range p.unverified {
 		if entryCount += len(request); entryCount >= max(minPromptEntries, p.newestBatchSize/checksPerBatch) {
-			return time.Time{}
+			return true
 		}
 	}
-	if entryCount == 0 {
-		return time.Time{}
-	}
-	return p.nextBatchAt.Add(-verificationLead)
+	return entryCount == 0
 }
 
 func (p *Pool) startVerifiers(now time.Time) {
@@ -53,8 +48,8 @@ func (p *Pool) startVerifiers(now time.Time) {
 			}
 			signature.FillHints(items)
 			invalidIndexes = signature.FindInvalid(items)
-		}, func(time.Time) {
-			p.activeVerifiers--
+		}, func(now time.Time) {
+			p.activeVerifiers, p.verifiedAt = p.activeVerifiers-1, now
 			p.queueVerified(job, invalidIndexes)
 		})
 	}

@@ -18,7 +18,7 @@ import (
 )
 
 // wireVersion is the version of the frames and of all peer messages. It is part of the ALPN protocol name.
-const wireVersion = 4
+const wireVersion = 5
 
 var (
 	// ErrWrongPeer means that an address is served by another node key than the one dialed.

@@ -103,7 +103,7 @@ func (b *falseLists) filterOutbound(n *Node, to peer.ID, topic peer.Topic, paylo
 }
 
 func (b *falseLists) sendFlood(n *Node) {
-	invented := make([]mempool.BatchReference, mempool.MaxGatewayBatches)
+	invented := make([]mempool.ListedBatch, mempool.MaxGatewayBatches)
 	for index := range invented {
 		invented[index].Gateway[0], invented[index].ID = byte(index), sha256.Sum256(fmt.Append(nil, n.now.Unix(), index))
 	}

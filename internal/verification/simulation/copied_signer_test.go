@@ -70,6 +70,10 @@ func TestRolledBackShardWaitsForOneGateway(t *testing.T) {
 			s := startQuietWorld(t, 3, 24*time.Hour)
 			s.backUpDisks()
 			s.RunFor(1500 * time.Millisecond)
+			// A log counts as current unless a certificate shows that it lacks a vote, so the first three must have signed the newest.
+			require.True(t, s.RunUntil(5*time.Second, func() bool {
+				return s.gateways[0].getHeight() == uint64(len(s.history)) && !s.gateways[0].process.replica.Chain().Tip().Certificate.HasSigner(3)
+			}))
 			for index, loss := range losses {
 				s.validators[index].restartProcess(time.Second)
 				s.validators[index].loseDisk(loss)

@@ -245,7 +245,10 @@ func TestNodeThatReturnsInAnotherEpochThanItsShardHalts(t *testing.T) {
 			s := startQuietWorld(t, 16, 6*time.Second)
 			s.branches = newBranchRecord(len(s.shards)) // The other checkers know only the abandoned branch's committees.
 			lost := s.validators[3]
-			_, reconnectNode := s.abandonBlocksOf(lost, durations.abandoned)
+			order, reconnectNode := s.abandonBlocksOf(lost, durations.abandoned)
+			require.True(t, s.RunUntil(certificationLimit, func() bool {
+				return s.validators[0].process.replica.Chain().Tip().Certificate.Vote.View > consensus.GetRestartView(order.IssuedAt)
+			}))
 			s.RunFor(time.Second + durations.absence)
 			height := lost.getHeight()
 			require.NotEqual(t, lost.process.replica.Chain().Tip().Header.Epoch, s.validators[0].process.replica.Chain().Tip().Header.Epoch)

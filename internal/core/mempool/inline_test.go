@@ -1,0 +1,53 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+func (f *fixture) addInlineBatch(t *testing.T, gateway byte, transactionCount int) *Batch {
+	f.lastSalt++
+	batch := &Batch{Salt: f.lastSalt, Transactions: slices.Repeat([]*protocol.Transaction{validTransfer}, transactionCount), IsInline: true}
+	require.NoError(t, f.Add(startTime, peer.ID{gateway}, codec.Encode(batch)))
+	return batch
+}
+
+func TestInlineBatchIsOverdueAtEveryMemberButTheLeader(t *testing.T) {
+	leader, member := newFixture(), newFixture()
+	leader.SetLeading(true)
+	leader.addInlineBatch(t, 1, 1)
+	member.addInlineBatch(t, 1, 1)
+	require.Equal(t, startTime, leader.GetWaitingSince(startTime))
+	require.Equal(t, startTime.Add(-ListingDelay), member.GetWaitingSince(startTime))
+	for _, f := range []*fixture{leader, member} {
+		f.Tick(startTime)
+		f.executor.RunAll(startTime)
+		require.Len(t, f.selectBatches(MaxBatchCost), 1, "it is verified at once")
+	}
+}
+
+func TestProposalCarriesEachGatewaysInlineBatchesUpToTheLimit(t *testing.T) {
+	leader, member := newFixture(), newFixture()
+	leader.SetLeading(true)
+	var floodSize int
+	for range 10 {
+		floodSize = leader.addInlineBatch(t, 1, 100).ComputeSize()
+	}
+	honestID, broadcastID := leader.addInlineBatch(t, 2, 1).ComputeID(), leader.addBatches(t, 3, 1, 1)[0]
+	leader.verifyAll()
+	ids := leader.selectBatches(MaxProposalCost)
+	payloads := leader.EncodeInlineBatches(ids)
+	require.Len(t, payloads, 1+MaxInlineBytes/floodSize)
+	for _, payload := range payloads {
+		require.NoError(t, member.AddFetched(startTime, peer.ID{9}, payload, func(protocol.Hash) bool { return true }))
+	}
+	require.Contains(t, member.entries, honestID)
+	require.NotContains(t, member.entries, broadcastID)
+}
+
