@@ -101,10 +101,21 @@ func TestLeaderWithoutAProposalGetsNoReserve(t *testing.T) {
 
 func TestReturningMemberKeepsMostOfTheReserveForItsRecovery(t *testing.T) {
 	c, node := startSingleNode(t)
-	assert.Equal(t, maxReserve-BaseGracePeriod, node.engine.reserve.spentTime)
-	node.engine.reserve.spentTime = 0
+	node.engine.epoch.maxTermCount = promisedLeaderCount
 	require.NoError(t, node.receiveMessage(c.nodes[3], &Message{ProbeNonce: 1}))
-	assert.Equal(t, maxReserve-BaseGracePeriod, node.engine.reserve.spentTime)
+	assert.Equal(t, recoveryAllowance, node.engine.reserve.spentTime)
+}
+
+func TestLimitedReserveExceedsItsMinimumOnlyBesideTheRecoveryAllowance(t *testing.T) {
+	for leaderCount := 1; leaderCount <= promisedLeaderCount; leaderCount++ {
+		for roundTrip := time.Duration(0); roundTrip <= promisedRoundTrip+promisedWriteLatency; roundTrip += time.Millisecond {
+			intervals := timing{roundTrip: roundTrip}
+			if limited := intervals.getLimitedReserve(leaderCount); limited > BaseGracePeriod {
+				assert.Less(t, intervals.computeWorstWait(leaderCount)+limited+recoveryAllowance+gatewayAllowance, livenessBound)
+			}
+		}
+	}
+	assert.Greater(t, timing{roundTrip: 5 * time.Millisecond}.getLimitedReserve(5), 900*time.Millisecond)
 }
 
 // Each probe resets the back-off. The faulty leader before the honest ones gets the reserve only once.

@@ -2,6 +2,7 @@ package statesync
 
 import (
 	"errors"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -108,7 +109,7 @@ func (s *Syncer) tickDownload(now time.Time) time.Time {
 	for _, source := range s.selectSources(now, &d.requester, peer.ID{}, claimants) {
 		// The source has a certificate at its claimed height, which commits the imported blocks up to there.
 		index := d.findClaim(source)
-		s.sendRequest(now, &d.requester, source, KindGetBlocks, &RangeRequest{min(d.firstHeight, d.claims[index].height), s.getLagLimit()})
+		s.sendRequest(now, &d.requester, source, KindGetBlocks, &RangeRequest{min(d.firstHeight, d.claims[index].height), s.getLagLimit(now)})
 		d.state, d.claims = max(d.state, downloadRequesting), slices.Delete(d.claims, index, index+1)
 	}
 	if !d.request.IsStarted() {
@@ -119,7 +120,11 @@ func (s *Syncer) tickDownload(now time.Time) time.Time {
 
 // getLagLimit returns the size up to which blocks are preferred even to a smaller snapshot. Each snapshot doubles it,
 // so that the node finishes even if snapshots fail or take too long.
-func (s *Syncer) getLagLimit() uint64 {
+// The blocks of the last statusInterval have no limit, since a snapshot's round trips would leave the node as far behind.
+func (s *Syncer) getLagLimit(now time.Time) uint64 {
+	if tip := s.chain.Tip(); tip != nil && s.follower.hasReachedTip && now.Sub(tip.Header.Time.Time()).Abs() < statusInterval {
+		return math.MaxUint64
+	}
 	limit := s.config.MaxCatchUpBytes
 	if s.download.isEmpty && s.config.ListUnverified != nil {
 		limit = min(limit, targetRunBytes) // The quorum may be waiting for this validator.
