@@ -66,7 +66,7 @@ No run had a fault, and all nodes had the same processor.
 | Run | The slowest transfers | The last validators |
 | --- | --- | --- |
 | Full size | More work: all came from shard 0, which has the largest firm, and spent 95% of their time before a proposal. | They waited for a core. The one that was last most often had the mean's 5% of a core. Each shard also ended 6.5 terms in 13 s. |
-| Whole committees | They waited for a proposal, mostly on one shard. Votes took 11 to 13 ms to write, which [extends](../docs/internals/consensus.md#pacing) the interval of small blocks by *120 to 200 ms*. That fits, but we did not trace it. | 3 ms after the 90%. |
+| Whole committees | They waited for a proposal, mostly on one shard. Votes took 11 to 13 ms to write, which [extends](../docs/internals/timing.md#the-normal-path) the interval of small blocks by *120 to 200 ms*. That fits, but we did not trace it. | 3 ms after the 90%. |
 | All regions | Every phase was about 2.5 times as long, on many shards, as expected from waits for a core. Across shards, they also had the longer routes. | Four validators have no tail to measure. |
 | One shard | They waited for the gateway's next batch and the leader's next block. The other two phases hardly vary. | At most 1 ms after the 90%. One validator was last in 23 to 28% of the blocks of all four runs, with no more CPU time than the others. We did not find why. |
 | Saturated | They were at the end of the backlog. | 28 ms after the 90%, and none in over 14% of the blocks. That one used 91% of its core, against a mean of 89%. |

@@ -22,6 +22,6 @@ So a disk that other programs keep busy delays a restart 66 times, and `/tmp` wa
 
 **Fix.** A node syncs the ancestors of its two directories once, before it locks them. `MakeDirectory` stops at the directory with the lock file. Every entry is as durable as before.
 With 50 ms per fsync the shard then resumed in 1,919, 1,737, 1,899, 1,913 and 1,813 ms, and once in 3,627 ms while the machine's own fsync took up to 293 ms.
-Two more of those six runs failed, the one that was read by a transfer's wait of 3.08 s. The bound assumes [writes of 8 ms](../../docs/internals/consensus.md#the-budget), so the scenarios still run after the other packages.
+Two more of those six runs failed, the one that was read by a transfer's wait of 3.08 s. The bound assumes [writes of 8 ms](../../docs/internals/timing.md#the-budget), so the scenarios still run after the other packages.
 
 **Tests.** `TestMakeDirectorySyncsNothingAboveALockedRoot`, which counts 7 syncs instead of 2 without the fix, and `TestMakeRootDirectoryMakesACopiedRootDurable`.

@@ -143,6 +143,6 @@ func TestNodesOfAnotherWireVersionRefuseEachOther(t *testing.T) {
 	oldProtocols := []string{fmt.Sprintf("nalora/1/%s/control", protocol.NetworkID{})}
 	oldConfig := newTLSConfig(current.certificate, oldProtocols)
 	require.Error(t, tls.Client(dialTCP(t, current), oldConfig).HandshakeContext(t.Context()))
-	current.waitForLog(t, ErrIncompatiblePeer.Error()+", which speaks version 4")
+	current.waitForLog(t, ErrIncompatiblePeer.Error()+", which speaks version 5")
 	current.waitForLog(t, oldProtocols[0])
 }
