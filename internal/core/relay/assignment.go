@@ -32,8 +32,7 @@ func (l *Leaders) findNonLeaderRelayer(now time.Time, source protocol.ShardID) p
 
 // findRelayerSlot returns 0 if this validator is the first relayer of channel, 1 if it is the second, and otherwise -1. The first
 // broadcasts, so it is a non-leader if possible: the leaders have the most stake, and a quorum waits for them. The leaders fill the
-// remaining slots in rotation. The proposer's turn goes to the next leader. It still relays a light channel in that turn, because it
-// may be the only honest leader.
+// remaining slots in rotation. The proposer's turn goes to the next leader, since it subscribes to every light channel anyway.
 func (r *Relay) findRelayerSlot(now time.Time, channel *inboundChannel, leaders Leaders) int {
 	online, slot := leaders.Online, 0
 	if first := leaders.findNonLeaderRelayer(now, channel.source); first == r.config.Self {
@@ -41,7 +40,7 @@ func (r *Relay) findRelayerSlot(now time.Time, channel *inboundChannel, leaders 
 	} else if first != (peer.ID{}) {
 		slot++
 	}
-	skipsProposer := len(online) > relayerCount && (leaders.Proposer != r.config.Self || channel.isHeavy(now))
+	skipsProposer := len(online) > relayerCount
 	step := uint64(now.UnixMicro()) / uint64((relayerTerm / relayerCount).Microseconds())
 	for offset := 0; offset < len(online) && slot < relayerCount; offset++ {
 		switch leader := online[(uint64(channel.source)+step+uint64(offset))%uint64(len(online))]; {

@@ -49,6 +49,7 @@ type harness struct {
 	leaderCount          int
 	nonLeaders           []peer.ID // Those of the destination that may relay.
 	isDestinationStalled bool
+	hasDirectStreams     bool // Otherwise a proposer depends on the relayers.
 	// filterMessage may alter a message, and returns false to drop it.
 	filterMessage func(*peertest.Message) bool
 	handleErrors  []error
@@ -111,7 +112,11 @@ func (h *harness) step() {
 		}
 		for _, id := range members {
 			h.getRelay(id).UpdateCreditWaits(h.now)
-			h.getRelay(id).Tick(h.now, Leaders{Online: members[:h.leaderCount], Proposer: members[3], NonLeaders: h.nonLeaders})
+			leaders := Leaders{Online: members[:h.leaderCount], Proposer: members[3], NonLeaders: h.nonLeaders}
+			if id == leaders.Proposer && !h.hasDirectStreams {
+				leaders.Proposer = peer.ID{}
+			}
+			h.getRelay(id).Tick(h.now, leaders)
 		}
 	}
 	h.executor.RunAll(h.now)

@@ -10,14 +10,15 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// The entries of a light channel go to the proposer, which sends them with its proposal. For a heavy channel that upload would
-// take much of a proposer's core, so one relayer broadcasts them ahead, and the proposal only names them.
+// The proposer subscribes to each light channel itself, and sends the entries with its proposal. The relayers offer it what its own
+// stream may lack. For a heavy channel that upload would take much of a proposer's core, so one relayer broadcasts them ahead,
+// and the proposal only names them.
 
 const (
 	// heavySliceEntries is divided among the channels, since one proposer uploads all light ones. A delivery that reaches its
 	// channel's part, and minHeavySliceEntries, makes the channel heavy for leaseDuration.
 	heavySliceEntries    = 128
-	minHeavySliceEntries = 16
+	minHeavySliceEntries = 32
 	// broadcastCreditLimit bounds what a relayer broadcasts beyond its head, which lags while it uploads.
 	broadcastCreditLimit = windowEntries
 )
@@ -27,7 +28,10 @@ func (m *inboundChannel) isHeavy(now time.Time) bool { return now.Before(m.heavy
 
 // recordGrowth runs after a delivery or a broadcast has extended the buffer from previousEnd.
 func (m *inboundChannel) recordGrowth(now time.Time, previousEnd Position) {
-	if m.getEnd().Index >= previousEnd.Index+m.heavyEntries {
+	if !m.sent.IsDirect || now.Sub(m.growthStartedAt) >= deliveryInterval {
+		m.growthStart, m.growthStartedAt = previousEnd, now
+	}
+	if m.getEnd().Index >= m.growthStart.Index+m.heavyEntries {
 		m.heavyUntil = now.Add(leaseDuration)
 	}
 }
@@ -44,11 +48,11 @@ func (m *inboundChannel) isStarved(now time.Time) bool {
 	return len(m.wait.arrivals) > 0 && now.Sub(m.wait.getWaitingSince()) >= renewalInterval
 }
 
-// sendOffers sends the proposer the light and the starved channels, each entry once per head. It broadcasts the entries of a heavy
-// channel that no broadcast has had, if this validator is its first relayer or one of them is late.
+// sendOffers sends the proposer the light and the starved channels, and repeats an entry on a new head once per deliveryInterval. It
+// broadcasts the entries of a heavy channel that no broadcast has had, if this validator is its first relayer or one is late.
 func (r *Relay) sendOffers(now time.Time, proposer peer.ID, head *ledger.Version) (tickAt time.Time) {
-	if r.offeredTo != proposer || r.offeredOn != head {
-		r.offeredTo, r.offeredOn = proposer, head
+	if r.offeredTo != proposer || (r.offeredOn != head && now.Sub(r.offeredAt) >= deliveryInterval) {
+		r.offeredTo, r.offeredOn, r.offeredAt = proposer, head, now
 		clear(r.offered)
 	}
 	r.sendOffer([]peer.ID{proposer}, &Message{Offer: r.takeUnoffered(head, r.offered, MaxCreditLimit, func(channel *inboundChannel) bool {

@@ -3,8 +3,7 @@ package relay
 import "time"
 
 const (
-	// deliveryInterval spaces the small slices of a stream. Every validator of the destination verifies one
-	// certificate per slice.
+	// deliveryInterval spaces the small slices of a relayer's stream.
 	deliveryInterval = 120 * time.Millisecond
 	// heavyDeliveryInterval replaces it after a slice of busySliceEntries, because the destination is then short of CPU time.
 	heavyDeliveryInterval = 2 * deliveryInterval

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -125,4 +126,28 @@ func TestRelayWithoutAGatewayOfTheDestinationFailsAtOnce(t *testing.T) {
 	f := newFixture(t)
 	_, err := f.newRelay(t).FetchCredit(t.Context(), &f.debits[0])
 	require.ErrorIs(t, err, creditrelay.ErrUnavailable)
+}
+
+func TestQueriesBeyondTheOpenRequestsShareOne(t *testing.T) {
+	const queryCount, maxOpenRequests = 200, 8
+	f, isCredited := newFixture(t), make(chan struct{})
+	var requestCount atomic.Int64
+	relay := f.newRelay(t, f.serveCredits(t, &requestCount, func(proof []byte) []byte {
+		<-isCredited
+		return proof
+	}))
+	var phones sync.WaitGroup
+	for index := range queryCount {
+		phones.Go(func() {
+			_, err := relay.FetchCredit(t.Context(), &f.debits[0])
+			assert.NoError(t, err)
+		})
+		if index < maxOpenRequests {
+			require.Eventually(t, func() bool { return requestCount.Load() > int64(index) }, time.Minute, time.Millisecond)
+		}
+	}
+	time.Sleep(50 * time.Millisecond)
+	assert.EqualValues(t, maxOpenRequests, requestCount.Load())
+	close(isCredited)
+	phones.Wait()
 }
