@@ -12,8 +12,9 @@ import (
 // failureDetector records when each member was last heard, and how quickly it responds. It outlives epochs.
 type failureDetector struct {
 	links map[peer.ID]*link
-	// resumedAt is the end of the last pause of this process. Messages may have been waiting during it.
+	// resumedAt is the end of the last pause or disconnection of this process, during which it could not hear running members.
 	resumedAt time.Time
+	heardAt   time.Time // The arrival of the newest message of any member.
 }
 
 type link struct {
@@ -37,7 +38,16 @@ func (d *failureDetector) watchMembers(now time.Time, ids []peer.ID) {
 
 func (d *failureDetector) recordMessage(now time.Time, from peer.ID) {
 	if sender := d.links[from]; sender != nil {
-		sender.heardAt = now
+		sender.heardAt, d.heardAt = now, now
+	}
+}
+
+// detectReconnection runs before a message is recorded. A validator that has heard nobody, although another leader sends heartbeats,
+// was probably cut off itself. It would otherwise skip every leader but the first that it hears again.
+func (e *Engine) detectReconnection(now time.Time, from peer.ID) {
+	hasOtherLeader := len(e.epoch.leaderIndexes) > 1 || !e.epoch.isLeader(e.epoch.selfIndex)
+	if hasOtherLeader && e.detector.links[from] != nil && now.Sub(e.detector.heardAt) >= e.timing.getSilenceTimeout(leaderHeartbeatInterval) {
+		e.detector.resumedAt = now
 	}
 }
 

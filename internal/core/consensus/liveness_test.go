@@ -278,3 +278,14 @@ func listOfflineMembers(engine *Engine, now time.Time) (indexes []int) {
 	}
 	return indexes
 }
+
+// The first leader that it hears again is not the current one, and the quorum needs its vote.
+func TestMemberThatWasCutOffDoesNotSkipTheLeadersThatItHasNotHeard(t *testing.T) {
+	c := startLedCluster(t, stallStakes)
+	returning, isCutOff := c.nodes[6], true
+	c.dropMessages(func(_, to *testNode, _ *Message) bool { return isCutOff && to == returning })
+	c.RunFor(time.Second)
+	require.False(t, returning.engine.isOnline(c.getTime(), 0))
+	require.NoError(t, returning.receiveMessage(c.nodes[1], &Message{Sender: c.nodes[1].engine.getSenderStatus()}))
+	assert.False(t, returning.engine.shouldSkipLeader(c.getTime()))
+}

@@ -102,8 +102,11 @@ func TestLeaderWithoutAProposalGetsNoReserve(t *testing.T) {
 func TestReturningMemberKeepsMostOfTheReserveForItsRecovery(t *testing.T) {
 	c, node := startSingleNode(t)
 	node.engine.epoch.maxTermCount = promisedLeaderCount
+	node.engine.limitReserve(c.getTime())
+	assert.Equal(t, BaseGracePeriod, node.engine.getFullReserve()-node.engine.reserve.spentTime)
+	node.engine.reserve.spentTime = 0
 	require.NoError(t, node.receiveMessage(c.nodes[3], &Message{ProbeNonce: 1}))
-	assert.Equal(t, recoveryAllowance, node.engine.reserve.spentTime)
+	assert.Equal(t, BaseGracePeriod, node.engine.getFullReserve()-node.engine.reserve.spentTime)
 }
 
 func TestLimitedReserveExceedsItsMinimumOnlyBesideTheRecoveryAllowance(t *testing.T) {

@@ -44,9 +44,6 @@ func (f *fetcher) requireBatches(now time.Time, leader peer.ID, ids []protocol.H
 // requireEndorsedBatches requests the endorsed batches that the pool lacks from the members that list them, and returns the time of
 // the next attempt. Batches that are due together go to the same members.
 func (f *fetcher) requireEndorsedBatches(now time.Time) (retryAt time.Time) {
-	if f.syncer.IsSkippingBlocks() {
-		return time.Time{}
-	}
 	var holders []peer.ID
 	dueIDs := map[peer.ID][]protocol.Hash{}
 	for _, listed := range f.pool.ListMissingEndorsed() {
