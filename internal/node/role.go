@@ -66,7 +66,7 @@ func (n *Node) startMonitor(role Role) peer.Component {
 	n.role = role
 	n.monitor = health.NewMonitor(health.Config{
 		Self: n.Key.PublicKey(), Name: cmp.Or(n.Config.Name, n.Config.Advertise), Release: GetRelease(),
-		IsRelay: role.GetVote == nil, Upstreams: n.Config.ListUpstreamKeys(), Network: n.Network,
+		IsRelay: role.GetVote == nil, Upstreams: n.Config.ListUpstreamKeys(), Network: n.Network, IsAttached: true,
 		GetLocal: n.getLocalHealth, GetAddress: n.findAddress,
 		NetworkID: n.observed.GetCommitted().Header.Network, GetConsensusKey: role.GetConsensusKey,
 		Publish: func(now time.Time, summary *health.Summary) {
@@ -74,6 +74,7 @@ func (n *Node) startMonitor(role Role) peer.Component {
 			n.conditionLog.recordConditions(now, n.Logger, summary.Conditions)
 		},
 	}, n.observed.Tip())
+	n.Network.AttachHealthReports(n.monitor.EncodeAttachment)
 	n.observed.OnCommit(func(now time.Time, _ []*ledger.Result, tip *protocol.CertifiedHeader) {
 		n.monitor.ObserveCommit(now, tip)
 	})

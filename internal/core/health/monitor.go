@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/peer"
@@ -16,7 +17,7 @@ const (
 	tickInterval   = reportInterval / 2 // Bounds the delay that each tier of gateways adds to a report.
 	// minTickInterval bounds how often changes of the members' states cause an early evaluation.
 	minTickInterval = 50 * time.Millisecond
-	// reportTimeout tolerates two lost reports.
+	// reportTimeout tolerates two lost reports, or a delay of 1.5 s between attached ones.
 	reportTimeout = 3*reportInterval + tickInterval
 	// voteWindow is the time within which a voting member has voted. It spans five blocks of an idle shard.
 	voteWindow = 5 * time.Second
@@ -53,6 +54,9 @@ type Config struct {
 	GetLocal  func(now time.Time) Local
 	// GetConsensusKey returns the key with which this node is a member of document, or nil. It is nil for a gateway.
 	GetConsensusKey func(document *protocol.StakeDocument) *protocol.PrivateKey
+	// IsAttached means that the transport adds EncodeAttachment to the consensus messages, which every member gets at least every 2 s.
+	// The report of a member that is able to vote then needs no message of its own to reach the others.
+	IsAttached bool
 	// GetAddress names a member that has not reported. It returns "" if the address is unknown.
 	GetAddress func(peer.ID) string
 	// Publish receives a new summary in every tickInterval.
@@ -68,6 +72,12 @@ type memberRecord struct {
 	clockSamples []time.Duration // Its clock minus this node's, less the delay of each report.
 	isForwarded  bool
 	stallStatus  signatureStatus // Of report.StallSignature.
+}
+
+// datedReport is the node's own report, with the monotonic time of its creation.
+type datedReport struct {
+	report
+	createdAt time.Time
 }
 
 // progressSample is the shard's newest finalized position from a time on.
@@ -88,8 +98,9 @@ type Monitor struct {
 	// ableSince is the time since which this node has been a member that nothing keeps from voting, or zero.
 	ableSince                          time.Time
 	tickedAt, nextTickAt, nextReportAt time.Time
-	wasAble                            bool // Its last sent report was that of a member that is able to vote.
-	hadStallEvidence                   bool // When it sent that report.
+	wasAble                            bool                        // Its last sent report was that of a member that is able to vote.
+	hadStallEvidence                   bool                        // When it sent that report.
+	attachment                         atomic.Pointer[datedReport] // Nil unless that report was routine.
 }
 
 // NewMonitor returns a monitor whose node has tip, which is nil at height 0.
@@ -189,6 +200,12 @@ func (m *Monitor) Tick(now time.Time) time.Time {
 	m.config.Publish(now, summary)
 	var reports []report
 	own, hasStallEvidence := m.records[m.config.Self], m.config.GetConsensusKey != nil && m.hasStallEvidence(now, summary)
+	isRoutine := m.config.IsAttached && own != nil && own.report.isAble() && m.wasAble && !hasStallEvidence && !m.hadStallEvidence
+	if isRoutine {
+		m.attachment.Store(&datedReport{own.report, now})
+	} else {
+		m.attachment.Store(nil)
+	}
 	if own != nil && (!now.Before(m.nextReportAt) || own.report.isAble() != m.wasAble || hasStallEvidence != m.hadStallEvidence) {
 		reports, m.nextReportAt, m.wasAble = []report{own.report}, now.Add(reportInterval), own.report.isAble()
 		if m.hadStallEvidence = hasStallEvidence; hasStallEvidence {
@@ -200,10 +217,24 @@ func (m *Monitor) Tick(now time.Time) time.Time {
 	if len(reports) > 0 {
 		payload := codec.Encode(&message{Reports: reports})
 		for _, recipient := range local.Recipients {
-			m.config.Network.Send(recipient, peer.TopicHealth, payload)
+			if !isRoutine || m.records[recipient] == nil {
+				m.config.Network.Send(recipient, peer.TopicHealth, payload)
+			}
 		}
 	}
 	return m.nextTickAt
+}
+
+// EncodeAttachment returns a payload of peer.TopicHealth with the node's newest report, or nil if that is sent by itself. It is safe
+// for concurrent use.
+func (m *Monitor) EncodeAttachment(now time.Time) []byte {
+	own := m.attachment.Load()
+	if own == nil {
+		return nil
+	}
+	attached := own.report
+	attached.HeldMicroseconds = uint64(max(0, now.Sub(own.createdAt).Microseconds()))
+	return codec.Encode(&message{Reports: []report{attached}})
 }
 
 func (m *Monitor) takeUnforwardedReports(now time.Time) (reports []report) {

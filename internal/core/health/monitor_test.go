@@ -421,3 +421,24 @@ func TestValidatorThatCertifiesAloneIsNotCutOff(t *testing.T) {
 	}
 	require.NotContains(t, dominant.listCodes(), CodeCutOff)
 }
+
+func TestAttachedReportsReplaceTheRoutineOnesBetweenMembers(t *testing.T) {
+	s := newTestShard(t)
+	sender, recipient := s.members[0], s.members[1]
+	sender.config.IsAttached = true
+	s.advanceTime(2 * tickInterval)
+	record := recipient.records[sender.id]
+	for range 3 {
+		reportedAt := record.reportedAt
+		s.advanceTime(2*time.Second + 2*stepDuration)
+		require.Equal(t, reportedAt, record.reportedAt)
+		require.Less(t, s.now.Sub(s.gateway.records[sender.id].reportedAt), reportInterval+stepDuration)
+		require.Empty(t, recipient.listCodes())
+		sender.Send(recipient.id, peer.TopicHealth, sender.EncodeAttachment(s.now))
+		require.Zero(t, record.clockSamples[len(record.clockSamples)-1], "the time for which it was held is no clock offset")
+	}
+	sender.local.Conditions = []Condition{CodeWriteFailed.NewCondition("disk")}
+	s.advanceTime(tickInterval)
+	require.True(t, record.report.IsBlocked, "a change does not wait for a consensus message")
+	require.Nil(t, sender.EncodeAttachment(s.now))
+}

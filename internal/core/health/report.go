@@ -56,7 +56,7 @@ type report struct {
 	Release         string
 	ProtocolVersion uint64
 	CreatedAt       int64 // The member's clock, in microseconds.
-	// HeldMicroseconds is the time for which gateways have held the report.
+	// HeldMicroseconds is the time for which the member and gateways have held the report.
 	HeldMicroseconds uint64
 	Tip              Tip
 	// Vote is the position of its newest notarize vote. Only that kind of vote requires executing a block: a member

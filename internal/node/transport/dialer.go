@@ -24,7 +24,7 @@ type hostDialer struct {
 func newHostDialer(reportFailure func(err error, attributes ...any)) *hostDialer {
 	addresses, _ := lru.New[string, []string](maxCachedHosts) // It fails only for a size below 1.
 	return &hostDialer{
-		lookupHost: net.DefaultResolver.LookupHost, dialAddress: new(net.Dialer).DialContext,
+		lookupHost: net.DefaultResolver.LookupHost, dialAddress: (&net.Dialer{KeepAliveConfig: keepAlive}).DialContext,
 		reportFailure: reportFailure, addresses: addresses,
 	}
 }

@@ -1,6 +1,9 @@
 package transport
 
-import "time"
+import (
+	"net"
+	"time"
+)
 
 // Limits of queues and connections.
 const (
@@ -60,3 +63,6 @@ const (
 	maintenanceInterval       = time.Second
 	errorLogInterval          = time.Second
 )
+
+// keepAlive probes only the connections that outlive idleTimeout without traffic.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: idleTimeout + 5*maintenanceInterval, Interval: 5 * time.Second, Count: 3}

@@ -53,6 +53,7 @@ type Transport struct {
 	errorLog       rate.Sometimes
 	routes         atomic.Pointer[peer.Routes]
 	faultRules     atomic.Pointer[[]FaultRule]
+	encodeReport   atomic.Pointer[func(now time.Time) []byte]
 	routesChanged  chan struct{}
 
 	incompatibleDial atomic.Pointer[incompatibleDial] // The newest one.
@@ -74,7 +75,8 @@ func Listen(config Config) (*Transport, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create TLS certificate: %w", err)
 	}
-	listener, err := (&net.ListenConfig{Control: httpserver.DeferAccept}).Listen(context.Background(), "tcp", config.ListenAddress)
+	listenConfig := net.ListenConfig{Control: httpserver.DeferAccept, KeepAliveConfig: keepAlive}
+	listener, err := listenConfig.Listen(context.Background(), "tcp", config.ListenAddress)
 	if err != nil {
 		return nil, err
 	}

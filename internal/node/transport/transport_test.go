@@ -267,3 +267,18 @@ func FuzzParseFrameHeader(f *testing.F) {
 		require.LessOrEqual(t, parsedLength, peer.MaxPayloadBytes)
 	})
 }
+
+func TestHealthReportSharesTheWriteOfAConsensusMessage(t *testing.T) {
+	dialer, acceptor := startPair(t)
+	dialer.AttachHealthReports(func(time.Time) []byte { return []byte("report") })
+	dialer.sendText(acceptor, peer.TopicNotice, "notice")
+	require.Equal(t, "notice", acceptor.receiveMessage(t).payload)
+	dialer.sendText(acceptor, peer.TopicConsensus, "ping")
+	require.Equal(t, "ping", acceptor.receiveMessage(t).payload)
+	require.Equal(t, receivedMessage{dialer.self, peer.TopicHealth, "report"}, acceptor.receiveMessage(t))
+
+	attached, now, votes := &link{transport: dialer.Transport}, time.Now(), []frame{{topic: peer.TopicConsensus}}
+	require.Len(t, attached.appendAttachment(now, votes), 2)
+	require.Len(t, attached.appendAttachment(now.Add(attachmentInterval-1), votes), 1)
+	require.Len(t, attached.appendAttachment(now.Add(attachmentInterval), votes), 2)
+}
