@@ -101,7 +101,7 @@ func TestLeaderWithoutAProposalGetsNoReserve(t *testing.T) {
 
 func TestReturningMemberKeepsMostOfTheReserveForItsRecovery(t *testing.T) {
 	c, node := startSingleNode(t)
-	node.engine.epoch.maxTermCount = promisedLeaderCount
+	node.engine.epoch.maxTermCount, node.engine.timing.roundTrip = promisedLeaderCount, 10*time.Millisecond
 	node.engine.limitReserve(c.getTime())
 	assert.Equal(t, BaseGracePeriod, node.engine.getFullReserve()-node.engine.reserve.spentTime)
 	node.engine.reserve.spentTime = 0
