@@ -46,7 +46,8 @@ func (d *failureDetector) recordMessage(now time.Time, from peer.ID) {
 // was probably cut off itself. It would otherwise skip every leader but the first that it hears again.
 func (e *Engine) detectReconnection(now time.Time, from peer.ID) {
 	hasOtherLeader := len(e.epoch.leaderIndexes) > 1 || !e.epoch.isLeader(e.epoch.selfIndex)
-	if hasOtherLeader && e.detector.links[from] != nil && now.Sub(e.detector.heardAt) >= e.timing.getSilenceTimeout(leaderHeartbeatInterval) {
+	wasCutOff := now.Sub(e.detector.heardAt) >= e.timing.getSilenceTimeout(leaderHeartbeatInterval)
+	if hasOtherLeader && wasCutOff && e.detector.links[from] != nil {
 		e.detector.resumedAt = now
 	}
 }

@@ -123,7 +123,8 @@ func (e *Engine) chargeReserve(now time.Time, hasTimedOut bool) {
 // limitReserve runs when a member starts or returns, because its recovery may need the time.
 func (e *Engine) limitReserve(now time.Time) {
 	e.reserve.limitedAt = now
-	e.reserve.spentTime = max(e.reserve.spentTime, e.getFullReserve()-timing{roundTrip: e.timing.roundTrip}.getLimitedReserve(e.epoch.maxTermCount))
+	limitedReserve := timing{roundTrip: e.timing.roundTrip}.getLimitedReserve(e.epoch.maxTermCount)
+	e.reserve.spentTime = max(e.reserve.spentTime, e.getFullReserve()-limitedReserve)
 }
 
 // chargeReturn runs when another member returns. One that has returned before since the newest finalization has no block to fetch. If the

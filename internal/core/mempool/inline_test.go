@@ -50,4 +50,3 @@ func TestProposalCarriesEachGatewaysInlineBatchesUpToTheLimit(t *testing.T) {
 	require.Contains(t, member.entries, honestID)
 	require.NotContains(t, member.entries, broadcastID)
 }
-

@@ -99,7 +99,8 @@ func TestFaultyLeadersDoNotDelayTheFetchOfAnEndorsedBatch(t *testing.T) {
 	f, mailbox, now := newTestFetcher()
 	id, holder := protocol.Hash{7}, peer.ID{20}
 	f.pool = mempool.New(mempool.Config{})
-	f.pool.ApplyWaitingList(now, holder, mempool.WaitingList{Batches: []mempool.ListedBatch{{BatchReference: mempool.BatchReference{Gateway: peer.ID{30}, ID: id}}}}, 1, 2)
+	listed := mempool.ListedBatch{BatchReference: mempool.BatchReference{Gateway: peer.ID{30}, ID: id}}
+	f.pool.ApplyWaitingList(now, holder, mempool.WaitingList{Batches: []mempool.ListedBatch{listed}}, 1, 2)
 	f.pool.Tick(now)
 	require.Len(t, f.pool.ListMissingEndorsed(), 1)
 	for step := range byte(retry.MinTimeout/(10*time.Millisecond) + 1) {

@@ -109,7 +109,8 @@ func (s *Syncer) tickDownload(now time.Time) time.Time {
 	for _, source := range s.selectSources(now, &d.requester, peer.ID{}, claimants) {
 		// The source has a certificate at its claimed height, which commits the imported blocks up to there.
 		index := d.findClaim(source)
-		s.sendRequest(now, &d.requester, source, KindGetBlocks, &RangeRequest{min(d.firstHeight, d.claims[index].height), s.getLagLimit(now)})
+		query := &RangeRequest{min(d.firstHeight, d.claims[index].height), s.getLagLimit(now)}
+		s.sendRequest(now, &d.requester, source, KindGetBlocks, query)
 		d.state, d.claims = max(d.state, downloadRequesting), slices.Delete(d.claims, index, index+1)
 	}
 	if !d.request.IsStarted() {

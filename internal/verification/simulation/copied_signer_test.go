@@ -72,7 +72,8 @@ func TestRolledBackShardWaitsForOneGateway(t *testing.T) {
 			s.RunFor(1500 * time.Millisecond)
 			// A log counts as current unless a certificate shows that it lacks a vote, so the first three must have signed the newest.
 			require.True(t, s.RunUntil(5*time.Second, func() bool {
-				return s.gateways[0].getHeight() == uint64(len(s.history)) && !s.gateways[0].process.replica.Chain().Tip().Certificate.HasSigner(3)
+				tip := s.gateways[0].process.replica.Chain().Tip()
+				return tip.Header.Height == uint64(len(s.history)) && !tip.Certificate.HasSigner(3)
 			}))
 			for index, loss := range losses {
 				s.validators[index].restartProcess(time.Second)
