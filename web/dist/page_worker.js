@@ -1,5 +1,5 @@
 "use strict";
-var define_ASSET_PATHS_default = ["dist/nalora-72f845d082d993eb.wasm.xz", "dist/page-CLVL5MAH.js", "dist/page-QAIG3KJT.css"];
+var define_ASSET_PATHS_default = ["dist/nalora-3197b60b852b100d.wasm.xz", "dist/page-CQ2RBJZ6.js", "dist/page-QAIG3KJT.css"];
 const documentTimeoutMs = 4e3;
 const cachePrefix = "nalora-wallet ";
 const cacheName = cachePrefix + define_ASSET_PATHS_default.join(" ");
