@@ -47,10 +47,7 @@ func Parse(text []byte, overrides []string) (*Scenario, error) {
 		}
 	}
 	s.Overrides = overrides
-	s.Network.applyDefaults()
-	for index := range s.Faults {
-		s.Faults[index].applyDefaults(s)
-	}
+	s.applyDefaults()
 	if err := s.validate(); err != nil {
 		return nil, err
 	}

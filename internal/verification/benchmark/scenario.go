@@ -96,6 +96,8 @@ type Load struct {
 	BalanceReadRate float64 `toml:"balance_read_rate" json:"balance_read_rate"`
 	KeyedShare      float64 `toml:"keyed_share" json:"keyed_share,omitempty"`
 	ReferenceBytes  int     `toml:"reference_bytes" json:"reference_bytes,omitempty"`
+	// BalanceSample, unless 0, is about how many of the final balances the run reads, besides those of the busiest accounts.
+	BalanceSample int `toml:"balance_sample" json:"balance_sample,omitempty"`
 	// Processes is the number of load processes. With 0, the rate and the waiting phones determine it.
 	Processes int `toml:"processes" json:"processes,omitempty"`
 	// FirmClients gives each firm its own SDK client and connections. Otherwise a region's firms share one with its wallets.
@@ -129,18 +131,31 @@ type Wake struct {
 }
 
 const (
-	unsetBalance         = math.MaxUint64
+	// These stand for a key that the file lacks, and whose default depends on network.accounts.
+	unsetBalance = math.MaxUint64
+	unsetSample  = math.MinInt
+
 	defaultWalletBalance = 100_000_000_000
+	// From minSampledAccounts on, reading every final balance would take several times as long as the load.
+	minSampledAccounts   = 4_000_000
+	defaultBalanceSample = 100_000
 )
 
-// applyDefaults divides the default wallet balance by ten until the wallets hold at most half of the largest possible supply.
-func (n *Network) applyDefaults() {
-	if n.WalletBalance != unsetBalance {
-		return
+func (s *Scenario) applyDefaults() {
+	if network := &s.Network; network.WalletBalance == unsetBalance {
+		network.WalletBalance = defaultWalletBalance
+		for network.WalletBalance > protocol.MaxAmount/2/uint64(max(1, network.Accounts)) { // The supply must stay within its limit.
+			network.WalletBalance /= 10
+		}
 	}
-	n.WalletBalance = defaultWalletBalance
-	for n.WalletBalance > protocol.MaxAmount/2/uint64(max(1, n.Accounts)) {
-		n.WalletBalance /= 10
+	if s.Load.BalanceSample == unsetSample {
+		s.Load.BalanceSample = 0
+		if s.Network.Accounts >= minSampledAccounts {
+			s.Load.BalanceSample = defaultBalanceSample
+		}
+	}
+	for index := range s.Faults {
+		s.Faults[index].applyDefaults(s)
 	}
 }
 
@@ -153,6 +168,6 @@ func newDefaultScenario() *Scenario {
 			EpochDuration: Duration{24 * time.Hour}, HistoryTurnoverInterval: 30,
 			Latency: LatencyNone, ValidatorCores: 1, GatewayCores: 4, ClientTLS: true,
 		},
-		Load: Load{FirmSenderShare: 0.5, ZipfExponent: 1, FirmClients: true},
+		Load: Load{FirmSenderShare: 0.5, ZipfExponent: 1, FirmClients: true, BalanceSample: unsetSample},
 	}
 }

@@ -4,6 +4,7 @@ package check
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/nalora/nalora/internal/verification/benchmark/history"
@@ -113,13 +114,16 @@ func CheckPromises(h *history.History) map[string]*Verdict {
 	for _, tag := range Tags {
 		verdicts[tag] = &Verdict{Held: true, UndecidedCauses: map[string]int64{}}
 	}
-	ledger, queues := newLedger(h), buildQueues(h)
-	checkFinality(h, verdicts[Finality])
-	checkExactlyOnce(h, ledger, verdicts[ExactlyOnce])
-	checkLiveness(h, queues, verdicts[Liveness])
-	checkThreshold(h, verdicts[Threshold])
-	checkLightClient(h, ledger, verdicts[LightClient])
-	checkIsolation(h, queues, verdicts[Isolation])
+	getLedger := sync.OnceValue(func() *ledger { return newLedger(h) })
+	getQueues := sync.OnceValue(func() []queue { return buildQueues(h) })
+	var checks sync.WaitGroup
+	checks.Go(func() { checkFinality(h, verdicts[Finality]) })
+	checks.Go(func() { checkExactlyOnce(h, getLedger(), verdicts[ExactlyOnce]) })
+	checks.Go(func() { checkLiveness(h, getQueues(), verdicts[Liveness]) })
+	checks.Go(func() { checkThreshold(h, verdicts[Threshold]) })
+	checks.Go(func() { checkLightClient(h, getLedger(), verdicts[LightClient]) })
+	checks.Go(func() { checkIsolation(h, getQueues(), verdicts[Isolation]) })
+	checks.Wait()
 	return verdicts
 }
 

@@ -19,31 +19,34 @@ type entry struct {
 // ledger recomputes every account's balance, as of any block, from the results that clients verified.
 type ledger struct {
 	history *history.History
-	// entries[offsets[account]:offsets[account+1]] belong to account, by ascending block time. Within
+	// accounts has those that the rows name, and getRank numbers them.
+	accounts workload.AccountSet
+	getRank  func(account uint32) int
+	// entries[offsets[rank]:offsets[rank+1]] belong to one account, by ascending block time. Within
 	// a block the debits come first. Each holds the running sum of the changes.
-	offsets []int
+	offsets []int32
 	entries []entry
 	// The amounts that transfers without a verified result may have moved, by account.
 	uncertainDebits, uncertainCredits map[uint32]float64
 }
 
 func newLedger(h *history.History) *ledger {
-	accountCount := workload.CountAccounts(&h.Scenario.Network, slices.Values(h.Rows))
-	l := &ledger{
-		history:          h,
-		offsets:          make([]int, accountCount+1),
-		uncertainDebits:  map[uint32]float64{},
-		uncertainCredits: map[uint32]float64{},
+	l := &ledger{history: h, uncertainDebits: map[uint32]float64{}, uncertainCredits: map[uint32]float64{}}
+	for index := range h.Rows {
+		l.accounts.Add(h.Rows[index].Sender)
+		l.accounts.Add(h.Rows[index].Recipient)
 	}
-	l.visitEntries(func(account uint32, _ entry) { l.offsets[account+1]++ })
-	for account := range accountCount {
-		l.offsets[account+1] += l.offsets[account]
+	// While the entries are placed, offsets[rank+1] is the next position of that account. It thus ends as the first of the next one.
+	l.getRank, l.offsets = l.accounts.NewRanker(), make([]int32, l.accounts.Count()+2)
+	l.visitEntries(func(account uint32, _ entry) { l.offsets[l.getRank(account)+2]++ })
+	for position := 1; position < len(l.offsets); position++ {
+		l.offsets[position] += l.offsets[position-1]
 	}
 	l.entries = make([]entry, l.offsets[len(l.offsets)-1])
-	nextPositions := slices.Clone(l.offsets)
 	l.visitEntries(func(account uint32, change entry) {
-		l.entries[nextPositions[account]] = change
-		nextPositions[account]++
+		next := &l.offsets[l.getRank(account)+1]
+		l.entries[*next] = change
+		*next++
 	})
 	for index, row := range h.Rows {
 		if h.IsDistinct(index) && h.IsWellFormed(index) && h.CanHaveExecuted(index) {
@@ -53,8 +56,8 @@ func newLedger(h *history.History) *ledger {
 			l.uncertainCredits[row.Recipient] += float64(row.Amount)
 		}
 	}
-	for account := range uint32(accountCount) {
-		entries := l.getEntries(account)
+	for rank := range l.accounts.Count() {
+		entries := l.entries[l.offsets[rank]:l.offsets[rank+1]]
 		slices.SortFunc(entries, func(a, b entry) int {
 			return cmp.Or(cmp.Compare(a.blockMicros, b.blockMicros), cmp.Compare(a.change, b.change))
 		})
@@ -84,7 +87,11 @@ func (l *ledger) visitEntries(visit func(account uint32, change entry)) {
 }
 
 func (l *ledger) getEntries(account uint32) []entry {
-	return l.entries[l.offsets[account]:l.offsets[account+1]]
+	if !l.accounts.Contains(account) {
+		return nil
+	}
+	rank := l.getRank(account)
+	return l.entries[l.offsets[rank]:l.offsets[rank+1]]
 }
 
 // getChange returns the sum of account's verified changes in the blocks up to and including blockMicros.

@@ -34,7 +34,10 @@ func checkLiveness(h *history.History, queues []queue, verdict *Verdict) {
 	}
 	for wait := range listWaits(h) {
 		linkDelay, lossAllowance := computeLinkDelay(h, wait.rowIndex)
-		allowance := wait.allowance + queues[wait.shard].computeDelay(wait.getArrival(h)) + lossAllowance
+		allowance := wait.allowance + lossAllowance
+		if wait.ComputeLength() > wait.bound.Microseconds() {
+			allowance += queues[wait.shard].computeDelay(wait.getArrival(h))
+		}
 		verdict.checkWait(h, wait.rowIndex, wait.Interval, wait.bound+linkDelay, allowance, func() string {
 			return fmt.Sprintf("row %d waited for its %s from %s to %s, while shard %d was online",
 				wait.rowIndex, wait.step, formatMicros(wait.BeginMicros), formatMicros(wait.EndMicros), wait.shard)

@@ -21,7 +21,25 @@ type keyHistory struct {
 	isUsed       []bool // By workload.Row.Nonce. Missing elements are false.
 }
 
+// newKeyHistories returns a history for each sender with several keyed rows. The nil history of any other stays empty.
+func newKeyHistories(rows []workload.Row) map[uint32]*keyHistory {
+	var senders workload.AccountSet
+	histories := map[uint32]*keyHistory{}
+	for index := range rows {
+		if row := &rows[index]; row.IsKeyed {
+			if senders.Contains(row.Sender) && histories[row.Sender] == nil {
+				histories[row.Sender] = &keyHistory{}
+			}
+			senders.Add(row.Sender)
+		}
+	}
+	return histories
+}
+
 func (h *keyHistory) addKey(row *workload.Row, number uint64) {
+	if h == nil {
+		return
+	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.isUsed = append(h.isUsed, make([]bool, max(0, int(row.Nonce)+1-len(h.isUsed)))...)
@@ -40,6 +58,9 @@ func (h *keyHistory) addKey(row *workload.Row, number uint64) {
 
 // findPoint returns a point that is true for the key of row, and whether that key is used.
 func (h *keyHistory) findPoint(row *workload.Row) (point uint64, isUsed bool) {
+	if h == nil {
+		return 0, false
+	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if int(row.Nonce) < len(h.isUsed) && h.isUsed[row.Nonce] {

@@ -128,8 +128,8 @@ func (g *Generator) openPhone(index int) (*client.Client, error) {
 // a callback for the debit. That call has sent nothing if it fails, so it is repeated.
 func (g *Generator) payRow(ctx context.Context, sdk *client.Client, index int, onFinished func()) error {
 	prepared := g.signed.BuildTransaction(index)
-	key, address := g.accounts.Get(g.share.Rows[index].Sender)
-	account := sdk.OpenAccount(client.AccountConfig{Address: address, Signer: client.NewKeySigner(key)})
+	key := g.accounts.GetKey(g.share.Rows[index].Sender)
+	account := sdk.OpenAccount(client.AccountConfig{Address: prepared.Sender, Signer: client.NewKeySigner(key)})
 	payment := client.Payment{Recipient: prepared.Recipient, Amount: prepared.Amount, Reference: prepared.Payload}
 	onResult := func(result client.Result) {
 		g.recordID(index, result.ID)

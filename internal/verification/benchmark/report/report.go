@@ -2,6 +2,7 @@
 package report
 
 import (
+	"fmt"
 	"math"
 	"runtime"
 	"slices"
@@ -34,6 +35,7 @@ type Report struct {
 	Errors           []string                  `json:"errors"`
 	MissingHosts     []string                  `json:"missing_hosts"`
 	Resources
+	FinalBalances     FinalBalances                   `json:"final_balances"`
 	BalanceReads      BalanceReads                    `json:"balance_reads"`
 	Shards            []Shard                         `json:"shards"`
 	Wakes             []Wake                          `json:"wakes"`
@@ -58,6 +60,21 @@ type BalanceReads struct {
 	Verified int          `json:"verified"`
 	Failed   int          `json:"failed"`
 	Latency  Distribution `json:"latency_ms"`
+}
+
+// FinalBalances counts the accounts that the history names, those whose final balances the run had to read, and those that it read.
+type FinalBalances struct {
+	Named    int  `json:"named"`
+	Selected int  `json:"selected"`
+	Read     int  `json:"read"`
+	IsSample bool `json:"sample"`
+}
+
+func (f FinalBalances) String() string {
+	if !f.IsSample {
+		return fmt.Sprintf("%d read of all %d accounts", f.Read, f.Named)
+	}
+	return fmt.Sprintf("%d read of %d: a seeded sample of the %d accounts, and the busiest", f.Read, f.Selected, f.Named)
 }
 
 // Shard describes one shard, and the transfers whose source it is.
@@ -113,6 +130,12 @@ func Build(h *history.History) *Report {
 	for index := range r.Loads {
 		r.LoadMaxSendLag = max(r.LoadMaxSendLag, r.Loads[index].SendLag.Max)
 	}
+	r.FinalBalances = FinalBalances{
+		Named:    h.NamedAccountCount,
+		Selected: len(h.AuditedAccounts),
+		IsSample: len(h.AuditedAccounts) < h.NamedAccountCount,
+	}
+	_, r.FinalBalances.Read = summarizeReads(h.FinalBalances)
 	r.Time = buildTime(h, r.Nodes)
 	r.BalanceReads.Latency, r.BalanceReads.Verified = summarizeReads(h.Reads)
 	r.BalanceReads.Failed = len(h.Reads) - r.BalanceReads.Verified

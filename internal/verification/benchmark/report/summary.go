@@ -37,6 +37,7 @@ func (r *Report) WriteSummary(output io.Writer) {
 	if r.BalanceReads.Failed > 0 {
 		w.printLine("", "%d failed", r.BalanceReads.Failed)
 	}
+	w.printLine("final balances", "%s", r.FinalBalances)
 	for index := range r.Wakes {
 		w.printWake(&r.Wakes[index])
 	}

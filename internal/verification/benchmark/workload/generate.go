@@ -22,9 +22,10 @@ const (
 	streamRows = iota
 	streamReads
 	streamFirstWake
-	streamKeys        = math.MaxUint64
-	streamNewAccounts = math.MaxUint64 - 1
-	streamPhones      = math.MaxUint64 - 2
+	streamKeys          = math.MaxUint64
+	streamNewAccounts   = math.MaxUint64 - 1
+	streamBalanceSample = math.MaxUint64 - 3
+	streamPhones        = math.MaxUint64 - 2
 )
 
 // population draws accounts.

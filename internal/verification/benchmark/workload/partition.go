@@ -154,11 +154,6 @@ func (p *Partition) assignCells(c *census, shards []int, totalWeight int64, firs
 // GetOwner returns the index of the load process that acts for account.
 func (p *Partition) GetOwner(account uint32) int { return int(p.owners[p.schedule.getCell(account)]) }
 
-// ListAuditedAccounts returns the accounts whose final balances the run reads, in ascending order.
-func (p *Partition) ListAuditedAccounts() []uint32 {
-	return slices.Collect(p.NamedAccounts.ListAccounts())
-}
-
 // BuildShare returns the work of the load process with the given index.
 func (p *Partition) BuildShare(processIndex int) *Share {
 	share := &Share{}

@@ -54,15 +54,6 @@ func (r *Row) IsWellFormed() bool {
 // IsRepeat reports whether the row has the nonce or payment key of an earlier one.
 func (r *Row) IsRepeat() bool { return r.Kind == KindRetry || r.Kind == KindConflict }
 
-// CountAccounts returns the number of account indexes that network and rows use, which includes new accounts.
-func CountAccounts(network *benchmark.Network, rows iter.Seq[Row]) int {
-	count := network.Accounts
-	for row := range rows {
-		count = max(count, int(row.Recipient)+1)
-	}
-	return count
-}
-
 // HashRows identifies rows, so that a merge can tell that a load process had the same schedule.
 func HashRows(rows iter.Seq[Row]) protocol.Hash {
 	digest := sha256.New()

@@ -3,12 +3,11 @@ package workload
 import (
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/testnet/devnet"
 	"github.com/nalora/nalora/internal/verification/benchmark"
 	"github.com/nalora/nalora/protocol"
@@ -17,54 +16,48 @@ import (
 
 const (
 	// validity leaves an hour of the protocol's limit for a network that starts behind the clock.
-	validity     = protocol.MaxValidity - time.Hour
-	itemsPerTask = 1024
+	validity      = protocol.MaxValidity - time.Hour
+	rowsPerTask   = 1024
+	maxCachedKeys = 1 << 18
 )
 
-// Accounts holds the keys and addresses of the accounts that a process acts for or pays.
+// Accounts derives the keys of accounts on demand. It is safe for concurrent use.
 type Accounts struct {
-	scenario  *benchmark.Scenario
-	keys      []*protocol.PrivateKey // By account index; nil if it was not requested.
-	addresses []protocol.Address
+	scenario *benchmark.Scenario
+	keys     []atomic.Pointer[protocol.PrivateKey] // Of the lowest indexes, which include the firms.
 }
 
-// DeriveAccounts derives, on all cores, the accounts that the share names.
-func DeriveAccounts(s *benchmark.Scenario, share *Share) *Accounts {
-	accountCount := CountAccounts(&s.Network, slices.Values(share.Rows))
-	if len(share.Accounts) > 0 {
-		accountCount = max(accountCount, int(slices.Max(share.Accounts))+1)
+// NewAccounts returns the accounts of s.
+func NewAccounts(s *benchmark.Scenario) *Accounts {
+	return &Accounts{
+		scenario: s,
+		keys:     make([]atomic.Pointer[protocol.PrivateKey], min(s.Network.Accounts, maxCachedKeys)),
 	}
-	accounts := &Accounts{scenario: s, keys: make([]*protocol.PrivateKey, accountCount), addresses: make([]protocol.Address, accountCount)}
-	isNamed := make([]bool, accountCount)
-	for _, row := range share.Rows {
-		isNamed[row.Sender], isNamed[row.Recipient] = true, true
-	}
-	for _, read := range share.Reads {
-		isNamed[read.Account] = true
-	}
-	for _, account := range share.Accounts {
-		isNamed[account] = true
-	}
-	runInParallel(len(isNamed), func(index int) {
-		if isNamed[index] {
-			accounts.keys[index], accounts.addresses[index] = DeriveAccount(s, uint32(index))
-		}
-	})
-	return accounts
 }
 
-// DeriveAccount returns the key and address of the account with the given index.
+// GetKey returns the key of the account with the given index.
+func (a *Accounts) GetKey(account uint32) *protocol.PrivateKey {
+	if int(account) >= len(a.keys) {
+		return devnet.DeriveAccountKey(uint64(a.scenario.Seed), int(account))
+	}
+	if a.keys[account].Load() == nil {
+		a.keys[account].Store(devnet.DeriveAccountKey(uint64(a.scenario.Seed), int(account)))
+	}
+	return a.keys[account].Load()
+}
+
+// GetAddress returns the address of the account with the given index.
+func (a *Accounts) GetAddress(account uint32) protocol.Address {
+	return protocol.NewAddress(protocol.ShardID(a.scenario.Network.GetShard(account)), a.GetKey(account).PublicKey())
+}
+
+// DeriveAccount returns the key and address of one account.
 func DeriveAccount(s *benchmark.Scenario, account uint32) (*protocol.PrivateKey, protocol.Address) {
 	spec := devnet.Spec{Seed: uint64(s.Seed), ShardCount: s.Network.Shards}
 	return spec.DeriveAccount(int(account))
 }
 
-// Get returns the key and address of an account that the share names.
-func (a *Accounts) Get(account uint32) (*protocol.PrivateKey, protocol.Address) {
-	return a.keys[account], a.addresses[account]
-}
-
-// SignedRows are rows with their signatures. It keeps 96 bytes per row and no pointer, so that the
+// SignedRows are rows with their signatures. It keeps 150 bytes per row, no pointer and nothing per account, so that the
 // garbage collector need not scan a long schedule.
 type SignedRows struct {
 	IDs []protocol.Hash
@@ -73,33 +66,46 @@ type SignedRows struct {
 	accounts   *Accounts
 	network    protocol.NetworkID
 	validUntil protocol.Timestamp
-	signatures []protocol.Signature
+	signings   []signing
+}
+
+type signing struct {
+	senderKey protocol.PublicKey
+	recipient protocol.Address
+	signature protocol.Signature
 }
 
 // SignRows signs rows on all cores. The result is a function of the arguments: the transfers are valid
 // until a fixed time after setupTime.
 func SignRows(rows []Row, accounts *Accounts, network protocol.NetworkID, setupTime protocol.Timestamp) *SignedRows {
 	signed := &SignedRows{
-		IDs: make([]protocol.Hash, len(rows)), signatures: make([]protocol.Signature, len(rows)),
+		IDs: make([]protocol.Hash, len(rows)), signings: make([]signing, len(rows)),
 		rows: rows, accounts: accounts, network: network, validUntil: setupTime.Add(validity),
 	}
-	runInParallel(len(rows), func(index int) {
-		content := signed.buildContent(index)
-		signature := accounts.keys[rows[index].Sender].Sign(codec.Encode(&content))
-		if rows[index].Kind == KindBadSignature {
-			signature[32] ^= 1 // The scalar stays canonical, so only the curve equation fails.
+	parallel.RunRanges(runtime.GOMAXPROCS(0), len(rows), rowsPerTask, func(begin, end int) {
+		for index := begin; index < end; index++ {
+			signed.signRow(index)
 		}
-		signed.signatures[index] = signature
-		signed.IDs[index] = content.AttachSignature(signature).ID
 	})
 	return signed
 }
 
+func (s *SignedRows) signRow(index int) {
+	key, stored := s.accounts.GetKey(s.rows[index].Sender), &s.signings[index]
+	stored.senderKey, stored.recipient = key.PublicKey(), s.accounts.GetAddress(s.rows[index].Recipient)
+	content := s.buildContent(index)
+	stored.signature = key.Sign(codec.Encode(&content))
+	if s.rows[index].Kind == KindBadSignature {
+		stored.signature[32] ^= 1 // The scalar stays canonical, so only the curve equation fails.
+	}
+	s.IDs[index] = content.AttachSignature(stored.signature).ID
+}
+
 func (s *SignedRows) buildContent(index int) protocol.TransactionContent {
-	row := &s.rows[index]
-	key, sender := s.accounts.Get(row.Sender)
+	row, stored := &s.rows[index], &s.signings[index]
+	sender := protocol.NewAddress(protocol.ShardID(s.accounts.scenario.Network.GetShard(row.Sender)), stored.senderKey)
 	content := protocol.TransactionContent{
-		Network: s.network, Sender: sender, Key: key.PublicKey(), Recipient: s.accounts.addresses[row.Recipient],
+		Network: s.network, Sender: sender, Key: stored.senderKey, Recipient: stored.recipient,
 		Amount: row.Amount, Nonce: uint64(row.Nonce), ValidUntil: s.validUntil,
 	}
 	if row.IsKeyed {
@@ -131,31 +137,17 @@ func generateReference(s *benchmark.Scenario, row *Row) []byte {
 func (s *SignedRows) SignAgain(index int, keyPoint uint64) *protocol.Transaction {
 	content := s.buildContent(index)
 	content.KeyPoint = keyPoint
-	return content.Sign(s.accounts.keys[s.rows[index].Sender])
+	return content.Sign(s.accounts.GetKey(s.rows[index].Sender))
 }
 
 // SignWithKey returns the keyed transfer of the row at index under paymentKey, with the point 0, which is true for any key.
 func (s *SignedRows) SignWithKey(index int, paymentKey protocol.PaymentKey) *protocol.Transaction {
 	content := s.buildContent(index)
 	content.PaymentKey, content.KeyPoint = paymentKey, 0
-	return content.Sign(s.accounts.keys[s.rows[index].Sender])
+	return content.Sign(s.accounts.GetKey(s.rows[index].Sender))
 }
 
 // BuildTransaction returns the signed transaction of the row at index.
 func (s *SignedRows) BuildTransaction(index int) *protocol.Transaction {
-	return s.buildContent(index).AttachSignature(s.signatures[index])
-}
-
-func runInParallel(count int, process func(index int)) {
-	var tasks errgroup.Group
-	tasks.SetLimit(runtime.GOMAXPROCS(0))
-	for begin := 0; begin < count; begin += itemsPerTask {
-		tasks.Go(func() error {
-			for index := begin; index < min(begin+itemsPerTask, count); index++ {
-				process(index)
-			}
-			return nil
-		})
-	}
-	_ = tasks.Wait() // No task fails.
+	return s.buildContent(index).AttachSignature(s.signings[index].signature)
 }

@@ -117,7 +117,7 @@ func TestTraceKindsAreSignedAsSpecified(t *testing.T) {
 		{OffsetMicros: 40, Sender: 1, Recipient: 4, Amount: 9000, Nonce: 3, Kind: workload.KindOverdraft},
 	}, rows)
 	s, _ := newSchedule(t)
-	signed := workload.SignRows(rows, workload.DeriveAccounts(s, &workload.Share{Rows: rows}), protocol.NetworkID{1}, 0)
+	signed := workload.SignRows(rows, workload.NewAccounts(s), protocol.NetworkID{1}, 0)
 	var transactions []*protocol.Transaction
 	for index := range rows {
 		transactions = append(transactions, signed.BuildTransaction(index))
@@ -159,7 +159,7 @@ func TestRealisticTrafficHasKeysReferencesAndNewAccounts(t *testing.T) {
 	s, schedule := newSchedule(t, "duration=5s", "load.keyed_share=0.5", "load.reference_bytes=16", "load.new_account_share=0.1",
 		fmt.Sprint("network.recent_keys=", 4*pointLag))
 	share := schedule.NewPartition(1).BuildShare(0)
-	signed := workload.SignRows(share.Rows, workload.DeriveAccounts(s, share), protocol.NetworkID{1}, 0)
+	signed := workload.SignRows(share.Rows, workload.NewAccounts(s), protocol.NetworkID{1}, 0)
 	references, newAccounts := map[string]bool{}, map[uint32]int{}
 	nonces, keyedSenders := map[uint32]uint64{}, make([][]uint32, s.Network.Shards)
 	for index, row := range share.Rows {

@@ -96,6 +96,7 @@ func New(t testing.TB) *history.History {
 		h.AuditedAccounts = append(h.AuditedAccounts, uint32(final[0]))
 		h.FinalBalances = append(h.FinalBalances, buildRead(final[0], End, final[1]))
 	}
+	h.NamedAccountCount = len(h.AuditedAccounts)
 	return h
 }
 
