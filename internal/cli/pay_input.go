@@ -93,7 +93,7 @@ func (o *payOptions) readFile(command *cobra.Command, path string) (*payout.File
 	if total == nil {
 		return file, cmp.Or(promptErr, err)
 	}
-	o.file.Total = total
+	o.file.Total, o.file.ExpectedTotal = total, nil
 	return readPayoutFile(command.Context(), path, o.file)
 }
 

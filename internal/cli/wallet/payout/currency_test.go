@@ -27,8 +27,10 @@ func TestBatchOfEarlierReleaseIsResumedWithOrWithoutTotal(t *testing.T) {
 		return file
 	}
 	otherColumn, otherUnit := withTotal(minorUnits, 24), withTotal(minorUnits, 3000)
-	for index := range 4 {
-		hasCommitment, options := index%2 == 0, []payout.FileOptions{minorUnits, withTotal(minorUnits, 30)}[index/2]
+	unitless := minorUnits
+	unitless.ExpectedTotal = new("30")
+	for index := range 6 {
+		hasCommitment, options := index%2 == 0, []payout.FileOptions{minorUnits, withTotal(minorUnits, 30), unitless}[index/2]
 		ledger, earlier := newMockLedger(), buildFile("may.csv", "10 rent", "20 gas")
 		requireRun(t, vfs.NewMem(), readFile(minorUnits), ledger, payout.Options{AllowDuplicates: true}, 0, "needs a control total")
 		require.Empty(t, ledger.entries)
@@ -48,14 +50,15 @@ func TestBatchOfEarlierReleaseIsResumedWithOrWithoutTotal(t *testing.T) {
 
 func TestUnitOutsideTheAmountColumnIsChecked(t *testing.T) {
 	for template, texts := range map[string]string{
-		"recipient;amount;other\n@;1250;%":                "usd|US dollars|All amounts in USD|zł|kr|pesos|USDC|RON|£",
+		"recipient;amount;other\n@;1250;%":                "usd|US dollars|All amounts in USD|zł|kr|pesos|USDC|RON|£|Pound",
 		"recipient;amount;Notes\n@;1;by phone\n@;1250;%":  "USD|usd|Sterling|in CHF",
-		"recipient;amount;Asset\n@;1;EUR\n@;1250;%":       "USD|USDC|WXYZ|RON|CAD|Bitcoin",
+		"recipient;amount;Asset\n@;1;EUR\n@;1250;%":       "USD|USDC|WXYZ|RON|CAD|Bitcoin|Rand|USD-T",
 		"recipient;amount;Whg\n@;1;n/a\n@;1;%\n@;2;Euro":  "USD|Kč",
-		"recipient;amount;Asset\n@;1;%\n@;1250;gift card": "USD|BTC",
+		"recipient;amount;Asset\n@;1;%\n@;1250;gift card": "USD|BTC|USD (wire)|USDC.e",
 		"recipient;amount;%\n@;1250;":                     "All amounts in USD|Amounts in quetzales",
 		"%;\nrecipient;amount\n@;1250": "All amounts in zł|All amounts in kr|All amounts in pesos|Amounts in tugriks|(Ft)|Payroll (kr.)|" +
-			"Beträge in Franken|Kwoty w złotych|Payroll in lei|Currency: XYZ|R$|Payroll in RON for May|Зарплата, руб.|EUR and USD",
+			"Beträge in Franken|Kwoty w złotych|Payroll in lei|Currency: XYZ|R$|Payroll in RON for May|Зарплата, руб.|EUR and USD|" +
+			"Payroll, Ft|PayrollUSD|All values in tenge|Amounts in US cents|Amounts in pence|All amounts in EUR or kr|Sume în lei",
 	} {
 		for text := range strings.SplitSeq(texts, "|") {
 			_, err := readText(t, strings.Replace(template, "%", text, 1), majorUnits)
@@ -67,6 +70,8 @@ func TestUnitOutsideTheAmountColumnIsChecked(t *testing.T) {
 		"recipient;amount;Notes\n@;1;Approved by Yuan Li\n@;2;all\n@;3;paid", "recipient;amount;Team\n@;1;CAD\n@;2;Sales",
 		"recipient;amount;Price in USD\n@;7;7", "recipient;amount;Team\n@;1;OPS\n@;2;HRM", "recipient;amount;Grade\n@;1;K\n@;2;R",
 		"Ft Worth office, all staff in top form, paid by Ron\nrecipient;amount\n@;1", "All amounts in euros.\nrecipient;amount\n@;1",
+		"recipient;amount;Last name\n@;1;Dinar\n@;2;Dollar",
+		"Figures in red are estimates\nrecipient;amount\n@;1", "recipient;amount;Notes\n@;1;EUR\n@;2;TBC",
 		"Amounts are in whole €\nrecipient;amount\n@;1", "Currency;;Date;5 May\nrecipient;amount\n@;1",
 	} {
 		_, err := readText(t, text, majorUnits)

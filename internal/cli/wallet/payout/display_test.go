@@ -202,7 +202,7 @@ func TestEveryStatementOfUnitIsChecked(t *testing.T) {
 	}
 	for heading, expected := range map[string]string{
 		"amount_eur_cents": "1250", "amountCents": "1250", "Amount (Euro)": "error: major unit", "amount_cents_usd": foreign,
-		"AmountUSD": foreign, "Kwota (zł)": foreign, "Amount (Ft)": foreign, "Pay in pesos": foreign,
+		"AmountUSD": foreign, "Kwota (zł)": foreign, "Amount (Ft)": foreign, "Pay in pesos": foreign, "Amount (R)": foreign,
 	} {
 		options := withTotal(minorUnits, 1250)
 		options.CurrencyColumn = "none"

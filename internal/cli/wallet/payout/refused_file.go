@@ -19,6 +19,7 @@ func ReadRefusedFile(path string, options FileOptions, refusal error) (*File, er
 		return nil, refusal
 	}
 	if errors.Is(refusal, ErrNoTotal) {
+		options.ExpectedTotal = nil
 		file, err := readFile(path, options, false)
 		if err == nil {
 			file.Refusal, file.IsResumable = refusal, true

@@ -136,10 +136,10 @@ func (r *tableReader) readRowWithoutRecipient(source spreadsheet.Row, addressErr
 		return nil
 	}
 	switch amount, err := r.amounts.ReadAmount(source); {
-	case errors.Is(err, spreadsheet.ErrUncalculated) && !errors.Is(err, spreadsheet.ErrCalculationTimeout):
-		r.NoteLines = append(r.NoteLines, source.Line) // A library wrote the formula, and there is no sum to compare.
-	case err != nil:
+	case errors.Is(err, spreadsheet.ErrOtherCurrency) || errors.Is(err, spreadsheet.ErrCalculationTimeout):
 		return err
+	case err != nil: // It is a date, or a sum that is not rounded or not calculated.
+		r.NoteLines = append(r.NoteLines, source.Line)
 	case amount == 0: // A template's unused row.
 		r.ZeroLines = append(r.ZeroLines, source.Line)
 	default:

@@ -36,8 +36,8 @@ func (o FileOptions) parseTotal() (uint64, error) {
 	format, currency := o.AmountFormat, o.Currency
 	if o.ExpectedTotal != nil {
 		if o.Decimals != int(currency.Decimals) && !currency.IsZero() {
-			return 0, fmt.Errorf("--expected-total without --decimals %d states no unit; pass --total instead: %s",
-				currency.Decimals, DescribeTotal(currency))
+			return 0, fmt.Errorf("--expected-total without --decimals %d states no unit, and %w",
+				currency.Decimals, describeMissingTotal(currency))
 		}
 		total, err := format.WithCurrency(currency).ParseAmount(*o.ExpectedTotal)
 		if err != nil {
@@ -67,7 +67,10 @@ func (o FileOptions) parseTotal() (uint64, error) {
 	if err != nil {
 		total, err = format.WithCurrency(currency).ParseAmount(number)
 	}
-	if err != nil && format.Decimals == 0 && currency.IsZero() {
+	if errors.Is(err, spreadsheet.ErrAmbiguousNumber) {
+		return 0, fmt.Errorf("--total is %.40q, which is ambiguous; write it without a separator of thousands, or pass --decimal-separator",
+			*o.Total)
+	} else if err != nil && format.Decimals == 0 && currency.IsZero() {
 		return 0, fmt.Errorf("--total: %w; for amounts in major units pass their --decimals", err)
 	} else if err != nil {
 		return 0, fmt.Errorf("--total: %w", err)

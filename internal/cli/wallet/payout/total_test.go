@@ -49,6 +49,9 @@ func TestTotalDecidesColumnAndUnit(t *testing.T) {
 		{"Recipient,Amount\n@,70\n@,30\n@,100", "200 EUR", "7000; 3000; 10000"},
 		{"Name,Recipient,Amount\nA,@,1\nB,@,2\nOmar,,7", "3 EUR", "error: line 4: the recipient is"},
 		{"Name,Recipient,Amount\nA,@,1\nB,@,2\nOmar,,3", "6 EUR", "error: lines [4]: the row has an amount but no recipient"},
+		{"Recipient;Amount\n@;750\n@;580\nSumme;1.330\nGeprüft;05.01.2027", "1330 EUR", "75000; 58000"},
+		{"Recipient;Amount in soles\n@;5", "5 EUR", "error: the network's is EUR"},
+		{"Recipient;Amount in full\n@;5", "5 EUR", "500"},
 		{"Recipient,Amount\n@,10\nTotal,30", "10 EUR", "error: line 3: the recipient is"},
 		{"Team,Recipient,Amount\nIT,,3\n,@,1\n,@,2\nHR,,5\n,@,5\nYhteensä,,8", "8 EUR", "100; 200; 500"},
 	} {

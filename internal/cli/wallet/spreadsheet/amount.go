@@ -12,7 +12,8 @@ import (
 )
 
 var (
-	errAmbiguousNumber = errors.New("ambiguous, because the separator can mark thousands or decimals; pass --decimal-separator")
+	// ErrAmbiguousNumber marks a number such as 1,250.
+	ErrAmbiguousNumber = errors.New("ambiguous, because the separator can mark thousands or decimals; pass --decimal-separator")
 	errNotNumber       = errors.New("expected a number such as 1250, 1,250.50 or 1.250,50")
 	errMinorUnits      = errors.New("the amounts are read as whole minor units")
 	errOutOfRange      = fmt.Errorf("expected 1 to %d minor units", uint64(protocol.MaxAmount))
@@ -145,7 +146,7 @@ func (f AmountFormat) splitNumber(text string) (whole, fraction string, err erro
 		}
 		if whole != "" && fraction != match[2] {
 			if f.ambiguousSeparator == "" {
-				return "", "", errAmbiguousNumber
+				return "", "", ErrAmbiguousNumber
 			}
 			return AmountFormat{DecimalSeparator: f.ambiguousSeparator}.splitNumber(text)
 		}

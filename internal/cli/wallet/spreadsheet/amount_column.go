@@ -49,8 +49,9 @@ func (c *AmountColumn) checkHeading(heading string) error {
 		}
 	}
 	for index, word := range words {
-		isLastWord := index == len(words)-1
-		if c.currency.isKnownName(word) && (isLastWord || !isAmbiguousName(word)) {
+		isUnitPosition := index == len(words)-1 && (len(word) == 2 || word == strings.ToUpper(word))
+		isLetterSymbol := len(word) == 1 && strings.HasSuffix(heading, "("+word+")") && resolveCurrency(word, "") != nil
+		if isLetterSymbol || (c.currency.isKnownName(word) && (isUnitPosition || !isAmbiguousName(word))) {
 			if err := checkName(word); err != nil {
 				return err
 			}

@@ -1,6 +1,7 @@
 package spreadsheet
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,15 +13,18 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// tokenCodes are currencies outside ISO 4217.
-var tokenCodes = strings.Fields("USDC USDT EURC BTC XBT ETH XRP RMB")
+// tokenCodes are currencies outside ISO 4217, or newer than the library's list.
+var tokenCodes = strings.Fields("USDC USDT PYUSD EURC BTC XBT ETH XRP DOGE LTC RMB MRU SLE VES XCG ZWG")
+
+// ErrOtherCurrency starts the error about a currency that is not that of the network, or of the rest of the file.
+var ErrOtherCurrency = errors.New("the currency is")
 
 // currencyWords maps the names of currencies, in lower case and without a plural s, to the codes or the symbol that they stand for.
 var currencyWords = map[string]string{
-	"euro евро": "EUR", "dollar dólar dólare dollari доллар": "$", "pound sterling pfund": "£", "yen 円": "JPY",
-	"franc franken franchi fr sfr": "CHF XAF XOF XPF", "rupee": "INR PKR LKR NPR", "yuan renminbi 元": "CNY",
-	"zloty złoty złotych zl": "PLN", "forint": "HUF", "ruble rouble rubel руб рублей рублях": "RUB BYN", "hryvnia грн": "UAH",
-	"peso": "MXN ARS CLP COP UYU DOP PHP", "krona kronor krone kroner kronen koruna korun": "SEK NOK DKK ISK CZK",
+	"euro евро eurocent": "EUR", "dollar dólar dólare dollari доллар": "$", "pound sterling pfund pence": "£", "yen 円": "JPY",
+	"franc franken franchi fr sfr rappen": "CHF XAF XOF XPF", "rupee": "INR PKR LKR NPR", "yuan renminbi 元": "CNY",
+	"zloty złoty złotych zl grosze groszy groszach": "PLN", "forint forintban": "HUF", "ruble rouble rubel руб рублей рублях": "RUB BYN", "hryvnia грн": "UAH",
+	"peso": "MXN ARS CLP COP UYU DOP PHP", "krona kronor krone kroner kronen koruna korun crown": "SEK NOK DKK ISK CZK",
 	"lev leva лв": "BGN", "lira tl": "TRY", "real reai": "BRL", "rand": "ZAR", "won": "KRW", "baht": "THB", "shekel": "ILS",
 	"dirham": "AED MAD", "dinar": "KWD BHD JOD TND RSD", "riyal": "SAR QAR", "naira": "NGN", "shilling": "KES TZS UGX",
 	"ringgit": "MYR", "rupiah": "IDR", "bitcoin": "BTC",
@@ -105,11 +109,12 @@ func (c *CurrencyChecker) CheckName(name string) error {
 		codes = []string{strings.ToUpper(name)}
 	}
 	if c.Network.Code != "" && !slices.Contains(codes, c.Network.Code) {
-		return fmt.Errorf("the currency is %.20q, but the network's is %s", name, c.Network.Code)
+		return fmt.Errorf("%w %.20q, but the network's is %s", ErrOtherCurrency, name, c.Network.Code)
 	}
 	if c.Network.Code == "" && c.lastName != "" {
 		if codes = slices.DeleteFunc(codes, func(code string) bool { return !slices.Contains(c.possibleCodes, code) }); len(codes) == 0 {
-			return fmt.Errorf("the currency is %.20q, but earlier in the file it is %.20q, and a network has only one", name, c.lastName)
+			return fmt.Errorf("%w %.20q, but earlier in the file it is %.20q, and a network has only one",
+				ErrOtherCurrency, name, c.lastName)
 		}
 	}
 	c.possibleCodes, c.lastName = codes, strings.Clone(name)
@@ -118,7 +123,7 @@ func (c *CurrencyChecker) CheckName(name string) error {
 
 // isUnit reports whether name, which stands beside a number, is a currency. It need not be the network's.
 func (c *CurrencyChecker) isUnit(name string) bool {
-	return c.isKnownName(name) || isCurrencyName(name, c.Network.Code)
+	return (c.isKnownName(name) && !isMinorUnitWord(name)) || isCurrencyName(name, c.Network.Code)
 }
 
 // CutUnit separates text into a number and the currency before or after it, if there is one.

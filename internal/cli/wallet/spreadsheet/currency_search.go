@@ -23,8 +23,11 @@ var (
 	camelCasePattern      = regexp.MustCompile(`(\p{Ll})(\p{Lu})|(\p{Lu})(\p{Lu}\p{Ll})`)
 	currencyColumnPattern = regexp.MustCompile(`(?i)` + currencyWordPattern)
 	// statementPattern matches a phrase that announces the unit of the amounts. The submatch is the rest of the sentence.
-	statementPattern = regexp.MustCompile(`(?i)(?:(?:amounts|figures|beträge|montants|import(?:es|i)|bedragen)(?: are)? (?:in|en) |` +
-		`(?:` + currencyWordPattern + `)(?::\t?|\t) *)(\pL[^\t.;]*)`)
+	statementPattern = regexp.MustCompile(`(?i)(?:\b(?:amounts?|values|sums|figures|betr[aä]ge?|montants?|import(?:es?|[io])|bedragen|sume)` +
+		`(?: are| is)? (?:in|en|în) |(?:` + currencyWordPattern + `)(?::\t?|\t) *)(\pL[^\t.;]*)`)
+	dollarPattern = regexp.MustCompile(`\bU\.?S\.?[ -](?i:cents?|dollars?)`)
+	// unitEndPattern matches the text before a word that ends a cell as its unit.
+	unitEndPattern = regexp.MustCompile(`[(\[\t,:–—-] *$`)
 	// unitPositionPattern matches the text before a word that is in the position of a unit.
 	unitPositionPattern = regexp.MustCompile(`(?i)(?:(?:^|\PL)(?:in|en|w|i|v|em|` + currencyWordPattern + `)\PL+)$`)
 	// pageCodePattern matches the formatting codes of a page header.
@@ -33,12 +36,14 @@ var (
 	signerPattern = regexp.MustCompile(`(?i:approved|prepared|checked|signed|reviewed|authori[sz]ed) by:?\s+\pL+`)
 	// absentValuePattern matches a cell that states no currency.
 	absentValuePattern = regexp.MustCompile(`(?i)\d|^(\PL*|n/?\.?a\.?|none|no|yes|same)$`)
-	codePattern        = regexp.MustCompile(`^[A-Z]{3,5}$`)
-	// noteHeadingPattern matches the heading of a column without personal names.
-	noteHeadingPattern = regexp.MustCompile(`(?i)^$|note|comment|remark|memo|info|unit|asset|denomination|einheit|bemerkung|notiz|hinweis`)
+	nameHeadingPattern = regexp.MustCompile(`(?i)name|initials|payee|employee|beneficiary|recipient|supplier|vendor`)
+	// noteHeadingPattern matches the heading of a column in which only some cells state a currency.
+	noteHeadingPattern = regexp.MustCompile(`(?i)^$|note|comment|remark|memo|info|unit|einheit|bemerkung|notiz|hinweis`)
 
 	// ambiguousNames are also words or abbreviations, as are the symbols of two ASCII letters.
-	ambiguousNames = strings.Fields("all amd ang bam bob cup gel mad mop pen php ron sos top try eth lei lev leva lira real rand won din")
+	ambiguousNames = strings.Fields("all amd ang bam bob cup gel mad mop pen php ron sos top try eth lei lev leva lira real rand won din crown")
+	// layoutWords follow "amounts in" without being a unit.
+	layoutWords = strings.Fields("full total advance red bold italics brackets parentheses column this the unit units")
 	// ambiguousLabels are also the names of teams and people, which label a row or a sheet.
 	ambiguousLabels = strings.Fields("cad yuan franc sterling yen pound franken krone")
 	// fillerWords can accompany a currency in a cell that only states it.
@@ -49,6 +54,9 @@ var (
 )
 
 func isAmbiguousName(word string) bool {
+	if word == "kr" || word == "lei" {
+		return false
+	}
 	return (len(word) == 2 && utf8.RuneCountInString(word) == 2 && word[1] != '$') || slices.Contains(ambiguousNames, strings.ToLower(word))
 }
 
@@ -74,16 +82,17 @@ func splitHeading(heading string) []string {
 }
 
 // checkText fails if text, whose cells are separated by tabs, names another currency. An ambiguous name counts only in the position
-// of a unit: after "in", alone in parentheses, or as a whole cell.
+// of a unit: after "in", alone in parentheses, or at the end of a cell after punctuation.
 func (c *CurrencyChecker) checkText(text string) error {
-	text = "\t" + signerPattern.ReplaceAllString(text, "") + "\t"
+	text = dollarPattern.ReplaceAllString(signerPattern.ReplaceAllString(text, ""), "USD")
+	text = "\t" + camelCasePattern.ReplaceAllString(text, "$1$3 $2$4") + "\t"
 	for _, bounds := range wordPattern.FindAllStringIndex(text, -1) {
 		before, word, after := text[max(0, bounds[0]-maxStatementBytes):bounds[0]], text[bounds[0]:bounds[1]], text[bounds[1]:]
 		if !c.isKnownName(word) {
 			continue
 		}
 		endsPhrase := !strings.HasPrefix(after, " ") || word == strings.ToUpper(word)
-		isEnclosed := strings.ContainsAny(before[len(before)-1:], "([\t") && strings.ContainsAny(strings.TrimPrefix(after, ".")[:1], ")]\t")
+		isEnclosed := unitEndPattern.MatchString(before) && strings.ContainsAny(strings.TrimPrefix(after, ".")[:1], ")]\t")
 		isUnitPosition := (endsPhrase && unitPositionPattern.MatchString(before)) || (isEnclosed && !isCapitalized(word) && word != "all")
 		if isAmbiguousName(word) && !isUnitPosition {
 			continue
@@ -94,7 +103,10 @@ func (c *CurrencyChecker) checkText(text string) error {
 	}
 	isOwnUnit := func(word string) bool { return isMinorUnitWord(word) || c.CheckName(word) == nil }
 	for _, match := range statementPattern.FindAllStringSubmatch(text, -1) { // It also covers the names that no list has.
-		if c.Network.Code != "" && !slices.ContainsFunc(wordPattern.FindAllString(match[1], -1), isOwnUnit) {
+		words := wordPattern.FindAllString(match[1], -1)
+		first := strings.ToLower(words[0])
+		isLayout := slices.Contains(layoutWords, first) || getDateWords()[first] != 0
+		if c.Network.Code != "" && !isLayout && !slices.ContainsFunc(words, isOwnUnit) {
 			return fmt.Errorf("the currency is %.40q, but the network's is %s; %s", match[1], c.Network.Code, currencyAdvice)
 		}
 	}
@@ -122,11 +134,11 @@ type otherColumn struct {
 	fieldIndex int
 	isNamed    bool // Its heading has a word for currency.
 	isNotes    bool
+	hasNames   bool // Those of people or firms.
 	lastCell   string
-	hasText    bool  // A cell is neither a currency nor a code.
 	hasOwnCode bool  // A cell is the currency of the amounts.
 	nameErr    error // Of the first ambiguous name of another currency.
-	codeErr    error // Of the first unknown code.
+	textErr    error // Of the first cell with other text.
 }
 
 // CurrencySearch finds another currency in the parts of a table that are not read.
@@ -136,14 +148,17 @@ type CurrencySearch struct {
 	columns []*otherColumn
 }
 
-// StartSearch checks the name of the sheet, its page header and the titles of table. amountField is the field with the amounts.
+// StartSearch checks the name of the sheet, its page header, the titles of table and the heading of amountField.
 func (c *CurrencyChecker) StartSearch(table *Table, amountField int) (*CurrencySearch, error) {
 	search := &CurrencySearch{checker: c, table: table}
 	for _, index := range table.listUnreadFields() {
-		if heading := getCell(table.header.cells, index); index != amountField {
-			search.columns = append(search.columns, &otherColumn{
-				fieldIndex: index, isNamed: currencyColumnPattern.MatchString(heading), isNotes: noteHeadingPattern.MatchString(heading),
-			})
+		heading := getCell(table.header.cells, index)
+		column := &otherColumn{
+			fieldIndex: index, isNamed: currencyColumnPattern.MatchString(heading), isNotes: noteHeadingPattern.MatchString(heading),
+			hasNames: nameHeadingPattern.MatchString(heading),
+		}
+		if index != amountField {
+			search.columns = append(search.columns, column)
 		}
 	}
 	if sheet := table.source.sheet; sheet != nil {
@@ -162,6 +177,9 @@ func (c *CurrencyChecker) StartSearch(table *Table, amountField int) (*CurrencyS
 		if err := c.checkText(getRecordText(title)); err != nil {
 			return search, fmt.Errorf("line %d: %w", title.line, err)
 		}
+	}
+	if err := c.checkText(getDisplayedHeading(table.header, amountField)); err != nil {
+		return search, fmt.Errorf("line %d: %w", table.header.line, err)
 	}
 	return search, nil
 }
@@ -207,6 +225,9 @@ func (c *CurrencyChecker) parseStatement(cell string) (name string) {
 		case word != cell && (slices.Contains(fillerWords, strings.ToLower(word)) || isMinorUnitWord(word)):
 		case name == "" && c.isKnownName(word):
 			name = word
+		case len(name) > 2 && name == strings.ToUpper(name) && !isAmbiguousLabel(name) && strings.HasPrefix(cell, name) &&
+			!strings.EqualFold(name, c.Network.Code):
+			return name // As in "USD (wire)".
 		default:
 			return ""
 		}
@@ -219,21 +240,17 @@ func (s *CurrencySearch) checkCell(column *otherColumn, cell string, line int) e
 		return fmt.Errorf("line %d: column %s: %w; %s", line, s.table.DescribeField(column.fieldIndex), err, currencyAdvice)
 	}
 	name := s.checker.parseStatement(cell)
+	isText := name == "" || name == "all" || name == "ft" || (isCapitalized(name) && (column.hasNames || isAmbiguousName(name))) ||
+		(column.hasNames && isAmbiguousLabel(name))
 	switch {
-	case name == "" && column.isNamed && !absentValuePattern.MatchString(cell):
-		return fmt.Errorf("the currency %.20q is unknown", cell)
-	case name == "" && column.hasText:
-	case name == "" && codePattern.MatchString(cell):
-		if column.codeErr == nil {
-			column.codeErr = locateError(fmt.Errorf("the currency %.20q is unknown", cell))
-		}
-	case name == "":
-		column.hasText = !absentValuePattern.MatchString(cell)
-	case column.isNamed || (column.isNotes && !isAmbiguousName(name)) || (name != cell && !isCapitalized(name)):
+	case name != "" && (column.isNamed || (column.isNotes && !isAmbiguousName(name)) || (name != cell && !isCapitalized(name))):
 		column.hasOwnCode = true
 		return s.checker.CheckName(name)
-	case isAmbiguousLabel(name) && (isCapitalized(name) || name == "all" || name == "ft"):
-		column.hasText = true
+	case isText && (column.textErr != nil || absentValuePattern.MatchString(cell)):
+	case isText && column.isNamed:
+		return fmt.Errorf("the currency %.20q is unknown", cell)
+	case isText:
+		column.textErr = locateError(fmt.Errorf("the currency %.20q is unknown", cell))
 	case isAmbiguousLabel(name):
 		checker := *s.checker // The column can still prove to have other content.
 		if err := checker.CheckName(name); err != nil && column.nameErr == nil {
@@ -258,9 +275,9 @@ func (s *CurrencySearch) Finish() (err error) {
 			if noteErr := s.checker.checkText(heading); noteErr != nil {
 				err = cmp.Or(err, fmt.Errorf("line %d: %w", s.table.header.line, noteErr))
 			}
-		case column.hasOwnCode:
-			err = cmp.Or(err, column.nameErr, column.codeErr)
-		case !column.hasText:
+		case column.hasOwnCode && !column.isNotes:
+			err = cmp.Or(err, column.nameErr, column.textErr)
+		case column.hasOwnCode || column.textErr == nil:
 			err = cmp.Or(err, column.nameErr)
 		}
 	}

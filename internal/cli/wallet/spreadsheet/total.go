@@ -45,7 +45,7 @@ func (r *Reading) AddsUpTo(total uint64) bool { return r.Err == nil && r.sum == 
 // addRow returns a second reading if row is the first whose amount depends on the decimal separator.
 func (r *Reading) addRow(row Row) (alternative *Reading) {
 	amount, err := r.ReadAmount(row)
-	if errors.Is(err, errAmbiguousNumber) {
+	if errors.Is(err, ErrAmbiguousNumber) {
 		alternative = new(*r)
 		alternative.pending = slices.Clone(r.pending)
 		r.Format.ambiguousSeparator, alternative.Format.ambiguousSeparator = ".", ","
