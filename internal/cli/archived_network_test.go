@@ -146,7 +146,7 @@ func TestVersion3ArchiveAndReceiptStoreOpenWhole(t *testing.T) {
 			rows += fmt.Sprintf("%s,1,%s row %d\n", payee, name, index)
 		}
 		user.writeFile(name+".csv", rows)
-		batches = append(batches, []string{"pay", name + ".csv", "--total", fmt.Sprint(rowCount), "--yes", "--batch", name})
+		batches = append(batches, []string{"pay", name + ".csv", "--batch", name})
 		user.runCommand(batches[len(batches)-1]...)
 		for index := range paymentCount {
 			send(fmt.Sprint(name, " payment ", index))

@@ -31,6 +31,12 @@ func FormatReference(endToEndID, remittance string) string {
 	return referencePrefix + endToEndID + referenceSeparator + remittance
 }
 
+// HasEndToEndID reports whether FormatReference has put an ID into reference.
+func HasEndToEndID(reference string) bool {
+	endToEndID, _ := parseReference(reference)
+	return endToEndID != notProvided
+}
+
 // parseReference reverses FormatReference. Any other reference is all remittance.
 func parseReference(reference string) (endToEndID, remittance string) {
 	content, hasPrefix := strings.CutPrefix(reference, referencePrefix)

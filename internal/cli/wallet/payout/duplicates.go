@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/cli/wallet/iso20022"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -68,7 +69,9 @@ func newDuplicateFinder(journal *Journal, unpaidIndexes []int, start protocol.Ti
 		for _, key := range listMatchKeys(journal.states[index].Payment) {
 			finder.matches[key] = nil
 		}
-		if row := journal.states[index]; strings.ContainsAny(row.Reference, "0123456789") {
+		// No spreadsheet has formatted a message's reference, so it has no other form.
+		row := journal.states[index]
+		if strings.ContainsAny(row.Reference, "0123456789") && (journal.File.Message == nil || !iso20022.HasEndToEndID(row.Reference)) {
 			key := Payment{Recipient: row.Recipient, Amount: row.Amount}
 			finder.variants.references[key] = append(finder.variants.references[key], row.Reference)
 		}
