@@ -67,12 +67,13 @@ func (o FileOptions) parseTotal() (uint64, error) {
 	if err != nil {
 		total, err = format.WithCurrency(currency).ParseAmount(number)
 	}
-	if errors.Is(err, spreadsheet.ErrAmbiguousNumber) {
+	switch {
+	case errors.Is(err, spreadsheet.ErrAmbiguousNumber):
 		return 0, fmt.Errorf("--total is %.40q, which is ambiguous; write it without a separator of thousands, or pass --decimal-separator",
 			*o.Total)
-	} else if err != nil && format.Decimals == 0 && currency.IsZero() {
+	case err != nil && format.Decimals == 0 && currency.IsZero():
 		return 0, fmt.Errorf("--total: %w; for amounts in major units pass their --decimals", err)
-	} else if err != nil {
+	case err != nil:
 		return 0, fmt.Errorf("--total: %w", err)
 	}
 	return total, nil
@@ -162,6 +163,9 @@ func (f *File) findExcessRows(excess uint64) (subtotalLines, repeatedLines, equa
 			equalLines = append(equalLines, row.Line)
 		}
 		isListed[row.Payment], sectionSum, paymentSum = true, sectionSum+row.Amount, paymentSum+row.Amount
+	}
+	if f.Total-paymentSum > excess { // Equal amounts are running sums by coincidence.
+		subtotalLines = nil
 	}
 	return subtotalLines, repeatedLines, equalLines
 }

@@ -23,7 +23,8 @@ var ErrOtherCurrency = errors.New("the currency is")
 var currencyWords = map[string]string{
 	"euro евро eurocent": "EUR", "dollar dólar dólare dollari доллар": "$", "pound sterling pfund pence": "£", "yen 円": "JPY",
 	"franc franken franchi fr sfr rappen": "CHF XAF XOF XPF", "rupee": "INR PKR LKR NPR", "yuan renminbi 元": "CNY",
-	"zloty złoty złotych zl grosze groszy groszach": "PLN", "forint forintban": "HUF", "ruble rouble rubel руб рублей рублях": "RUB BYN", "hryvnia грн": "UAH",
+	"zloty złoty złotych zl grosze groszy groszach": "PLN", "forint forintban": "HUF",
+	"ruble rouble rubel руб рублей рублях": "RUB BYN", "hryvnia грн": "UAH",
 	"peso": "MXN ARS CLP COP UYU DOP PHP", "krona kronor krone kroner kronen koruna korun crown": "SEK NOK DKK ISK CZK",
 	"lev leva лв": "BGN", "lira tl": "TRY", "real reai": "BRL", "rand": "ZAR", "won": "KRW", "baht": "THB", "shekel": "ILS",
 	"dirham": "AED MAD", "dinar": "KWD BHD JOD TND RSD", "riyal": "SAR QAR", "naira": "NGN", "shilling": "KES TZS UGX",

@@ -23,8 +23,8 @@ var (
 	camelCasePattern      = regexp.MustCompile(`(\p{Ll})(\p{Lu})|(\p{Lu})(\p{Lu}\p{Ll})`)
 	currencyColumnPattern = regexp.MustCompile(`(?i)` + currencyWordPattern)
 	// statementPattern matches a phrase that announces the unit of the amounts. The submatch is the rest of the sentence.
-	statementPattern = regexp.MustCompile(`(?i)(?:\b(?:amounts?|values|sums|figures|betr[aä]ge?|montants?|import(?:es?|[io])|bedragen|sume)` +
-		`(?: are| is)? (?:in|en|în) |(?:` + currencyWordPattern + `)(?::\t?|\t) *)(\pL[^\t.;]*)`)
+	statementPattern = regexp.MustCompile(`(?i)(?:\b(?:amounts?|values|sums|figures|betr[aä]ge?|montants?|import(?:es?|[io])|` +
+		`bedragen|sume)(?: are| is)? (?:in|en|în) |(?:` + currencyWordPattern + `)(?::\t?|\t) *)(\pL[^\t.;]*)`)
 	dollarPattern = regexp.MustCompile(`\bU\.?S\.?[ -](?i:cents?|dollars?)`)
 	// unitEndPattern matches the text before a word that ends a cell as its unit.
 	unitEndPattern = regexp.MustCompile(`[(\[\t,:–—-] *$`)
@@ -41,7 +41,8 @@ var (
 	noteHeadingPattern = regexp.MustCompile(`(?i)^$|note|comment|remark|memo|info|unit|einheit|bemerkung|notiz|hinweis`)
 
 	// ambiguousNames are also words or abbreviations, as are the symbols of two ASCII letters.
-	ambiguousNames = strings.Fields("all amd ang bam bob cup gel mad mop pen php ron sos top try eth lei lev leva lira real rand won din crown")
+	ambiguousNames = strings.Fields("all amd ang bam bob cup gel mad mop pen php ron sos top try eth " +
+		"lei lev leva lira real rand won din crown")
 	// layoutWords follow "amounts in" without being a unit.
 	layoutWords = strings.Fields("full total advance red bold italics brackets parentheses column this the unit units")
 	// ambiguousLabels are also the names of teams and people, which label a row or a sheet.
