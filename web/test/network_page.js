@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { runInBrowser, waitForText } from "./browser.js";
+import { runInBrowser, setTabHidden, waitForText } from "./browser.js";
 import { assertFitsViewport, createMembers, cutOffCondition, mockShards, stallCondition, viewports, waitForFigures } from "./network_mock.js";
 
 const [pageUrl, unlistedPageUrl] = process.argv.slice(2);
@@ -58,7 +58,19 @@ testInViewports("a faulty gateway is told apart from a faulty shard", async (pag
   await waitForFigures(page, 7, { "Payments waiting": "4 to 8", "Last block": "unknown" });
   await waitForText(page, "shard-8.stalled", "no block follows");
   await waitForText(page, "shard-9.stalled", "17.0 s ago");
+  await waitForFigures(page, 2, { "Payments waiting": "0" });
   await assertFitsViewport(page, "gateways");
+});
+
+testInViewports("a tab that returns shows no old status as current", async (page, shards) => {
+  await page.goto(pageUrl);
+  await waitForText(page, "summary", allCertifying);
+  await setTabHidden(page, true);
+  await page.waitForTimeout(10_000);
+  for (const gateway of shards.flatMap(({ gateways }) => gateways)) gateway.connection = "hung";
+  await setTabHidden(page, false);
+  assert.equal(await page.textContent("#summary"), "Updating…");
+  assert.equal(await page.textContent('#shard-0 dt:text-is("Last block") + dd'), "unknown");
 });
 
 testInViewports("figures cover each gateway once, and an unknown one is not 0", async (page, shards) => {

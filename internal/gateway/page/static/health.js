@@ -111,7 +111,9 @@ export function computeFigures(shard, gatewaysByShard) {
   const selected = selectStatus(gateways);
   // The gateway that serves the page is usually also listed under its public URL.
   const statusByInstance = new Map(gateways.map(({ url, status }) => [status?.instanceId ?? url, status]));
-  const statuses = gateways.length > 0 ? [...statusByInstance.values()] : [undefined];
+  // Clients leave a gateway that does not respond, so the others have the shard's figures.
+  const responses = [...statusByInstance.values()].filter(Boolean);
+  const statuses = responses.length > 0 ? responses : [undefined];
   /** @param {"poolSize" | "latencyP50Ms" | "latencyP99Ms"} field */
   const listFigures = (field) => statuses.map((status) => ({ value: Number(status?.[field] ?? 0), isLowerBound: !status }));
   const sources = [...gatewaysByShard.keys()].filter((source) => source !== shard);

@@ -4,7 +4,7 @@ import { renderChart } from "./chart.js";
 import { createElement, formatLatency, formatNumber, getElement, updateChildren } from "./format.js";
 import { computeFigures, findMaxFigure, getState, needsMembers, sumFigures } from "./health.js";
 import { explainState, getStateClass, renderShard } from "./shard.js";
-import { NO_RESPONSE, fetchJson, pollGateway, waitForNextPoll } from "./status.js";
+import { NO_RESPONSE, expireStatus, fetchJson, pollGateway, waitForNextPoll } from "./status.js";
 
 /** @import { Gateway, Manifest } from "./status.js" */
 /** @import { ShardSummary } from "./shard.js" */
@@ -43,6 +43,7 @@ function createFinding(summary) {
 /** @param {Gateway[][]} gatewaysByShard */
 function renderPage(gatewaysByShard) {
   if (document.hidden) return; // A hidden tab does not poll, so its charts would repeat stale values.
+  gatewaysByShard.flat().forEach(expireStatus);
   const isOffline = gatewaysByShard.flat().every(({ failure }) => failure === NO_RESPONSE);
   /** @type {ShardSummary[]} */
   const summaries = gatewaysByShard.map((gateways, shard) => ({
@@ -52,6 +53,7 @@ function renderPage(gatewaysByShard) {
     figures: computeFigures(shard, gatewaysByShard),
   }));
   if (isOffline) renderOfflineHeadline(gatewaysByShard.flat());
+  else if (gatewaysByShard.flat().every(({ status, failure }) => !status && !failure)) renderHeadline("unknown", "Updating…");
   else renderStateCounts(summaries);
   const findings = STATES.flatMap((state) => summaries.filter((summary) => summary.state === state && explainState(summary)));
   updateChildren(getElement("#findings"), ...findings.map(createFinding));
@@ -94,3 +96,4 @@ for (const gateways of gatewaysByShard) {
   for (const gateway of gateways) void followGateway(gateway, gateways, manifest.networkId);
 }
 setInterval(() => renderPage(gatewaysByShard), RENDER_INTERVAL_MS);
+document.addEventListener("visibilitychange", () => renderPage(gatewaysByShard));

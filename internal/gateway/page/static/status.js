@@ -23,7 +23,7 @@
  * @property {Member[]} [members]
  */
 /**
- * A gateway has neither status nor failure until its first request ends.
+ * A gateway has neither status nor failure until its first request ends, and after expireStatus.
  * @typedef {object} Gateway
  * @property {number} shard
  * @property {string} url
@@ -36,12 +36,21 @@
 const POLL_INTERVAL_MS = 2000;
 export const NO_RESPONSE = "no response";
 const REQUEST_TIMEOUT_MS = 4000;
+const MAX_STATUS_AGE_MS = POLL_INTERVAL_MS + REQUEST_TIMEOUT_MS + 500;
 const STATUS_PATH = "/nalora.v1.GatewayService/GetStatus?connect=v1&encoding=json&message=";
 
 /** A hidden tab sends no requests. */
 export async function waitForNextPoll() {
   await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS - (Date.now() % POLL_INTERVAL_MS)));
   if (document.hidden) await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
+}
+
+/**
+ * Forgets a response that polling would have replaced, as after the tab was hidden or the device slept.
+ * @param {Gateway} gateway
+ */
+export function expireStatus(gateway) {
+  if (Math.abs(Date.now() - (gateway.respondedAt?.getTime() ?? 0)) > MAX_STATUS_AGE_MS) gateway.status = undefined;
 }
 
 /** @param {string} url */
