@@ -118,7 +118,7 @@ format:
 cross-compile:
 	@set -e; for platform in android/arm64 ios/arm64 linux/arm js/wasm; do \
 		echo "cross-compile $$platform"; \
-		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build ./protocol ./lightclient ./client; \
+		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build ./protocol ./lightclient ./client ./mobile; \
 	done; for platform in windows/amd64 darwin/arm64; do \
 		echo "cross-compile $$platform"; \
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build ./client ./examples/... ./cmd/nalora; \

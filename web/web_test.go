@@ -123,6 +123,9 @@ func TestExternalEvidenceSurvivesAnotherWalletWithTheSameStorage(t *testing.T) {
 		return historyGateway{shard: shard}.servePage(t)
 	}
 	runScript(t, "fork.js", serveHistory(time.Millisecond), serveHistory(2*time.Millisecond))
+	t.Run("reverted", func(t *testing.T) {
+		runScript(t, "reverted.js", serveHistory(time.Millisecond), serveHistory(2*time.Millisecond))
+	})
 }
 
 func buildProgram(t *testing.T) string {
@@ -143,6 +146,7 @@ func TestExternalPageAndPackageOnTheDevnet(t *testing.T) {
 		t.Run("backup", func(t *testing.T) { runScript(t, "backup.js", network.pageURL, program, network.Network) })
 		t.Run("discovery", func(t *testing.T) { runScript(t, "discovery.js", network.pageURL, filepath.Dir(network.Network)) })
 		t.Run("intents", func(t *testing.T) { runScript(t, "intents.js", network.pageURL) })
+		t.Run("checkout", func(t *testing.T) { runScript(t, "checkout.js", network.pageURL) })
 		t.Run("package", func(t *testing.T) { runScript(t, "package.js", network.pageURL, signTwice(t, network.pageURL)) })
 	})
 	t.Run("faults", func(t *testing.T) {
@@ -158,6 +162,8 @@ func TestExternalPageAndPackageOnTheDevnet(t *testing.T) {
 		t.Parallel()
 		network := startDevnet(t, program, "--currency=EUR", "--currency-decimals=2", "--epoch-duration=24h")
 		t.Run("restore", func(t *testing.T) { runScript(t, "restore.js", network.pageURL) })
+		t.Run("keys", func(t *testing.T) { runScript(t, "keys.js", network.pageURL) })
+		t.Run("requests", func(t *testing.T) { runScript(t, "requests.js", network.pageURL) })
 		t.Run("delays", func(t *testing.T) { runScript(t, "delays.js", network.pageURL, string(network.Nodes)) })
 	})
 	t.Run("network page", func(t *testing.T) {

@@ -6,24 +6,18 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
-	"unicode"
 
-	"github.com/blinklabs-io/go-bip39"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/sdk/phrase"
 	"github.com/nalora/nalora/internal/sdk/walletfile"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )
 
-const (
-	// phraseWordCount BIP-39 words encode the 32-byte seed of a key.
-	phraseWordCount = 24
-	maxPhraseBytes  = 4096
-)
+const maxPhraseBytes = 4096
 
 func newWalletBackupCommand(flags *walletFlags) *cobra.Command {
 	return &cobra.Command{
@@ -34,13 +28,12 @@ func newWalletBackupCommand(flags *walletFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			seed := wallet.Key.Seed()
-			phrase, err := bip39.NewMnemonic(seed[:])
+			words, err := phrase.Format(wallet.Key)
 			if err != nil {
 				return err
 			}
 			command.PrintErrf("Keep these words private, and write the address down with them: %s\n", wallet.Address)
-			return printResult(command, map[string]any{"address": wallet.Address, "phrase": phrase}, "%s", phrase)
+			return printResult(command, map[string]any{"address": wallet.Address, "phrase": words}, "%s", words)
 		},
 	}
 }
@@ -54,11 +47,11 @@ func newWalletRestoreCommand(flags *walletFlags) *cobra.Command {
 		"and after rotate-key")
 	startTimeout, createFile := addTimeoutFlag(command), flags.addEncryptFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		phrase, err := readPhrase(command)
+		words, err := readPhrase(command)
 		if err != nil {
 			return fmt.Errorf("read the recovery words: %w", err)
 		}
-		key, err := parsePhrase(phrase)
+		key, err := phrase.Parse(words)
 		if err != nil {
 			return err
 		}
@@ -74,43 +67,19 @@ func newWalletRestoreCommand(flags *walletFlags) *cobra.Command {
 }
 
 // readPhrase reads a terminal without echo, until it has enough words or an empty line.
-func readPhrase(command *cobra.Command) (phrase string, err error) {
+func readPhrase(command *cobra.Command) (words string, err error) {
 	if !isInputTerminal() {
 		data, err := io.ReadAll(io.LimitReader(command.InOrStdin(), maxPhraseBytes))
 		return string(data), err
 	}
-	for wordCount := 0; wordCount < phraseWordCount; wordCount = len(splitPhrase(phrase)) {
-		line, err := promptSecret(command, fmt.Sprintf("Recovery words %d to %d", wordCount+1, phraseWordCount))
+	for wordCount := 0; wordCount < phrase.WordCount; wordCount = len(phrase.Split(words)) {
+		line, err := promptSecret(command, fmt.Sprintf("Recovery words %d to %d", wordCount+1, phrase.WordCount))
 		if err != nil || line == "" {
-			return phrase, err
+			return words, err
 		}
-		phrase += " " + line
+		words += " " + line
 	}
-	return phrase, nil
-}
-
-// splitPhrase accepts capitals, numbering and any separators.
-func splitPhrase(phrase string) []string {
-	phrase = strings.ReplaceAll(phrase, "\x00", "") // Windows PowerShell saves text as UTF-16.
-	return strings.FieldsFunc(strings.ToLower(phrase), func(character rune) bool { return !unicode.IsLetter(character) })
-}
-
-// parsePhrase quotes no word in its errors.
-func parsePhrase(phrase string) (*protocol.PrivateKey, error) {
-	words := splitPhrase(phrase)
-	if len(words) != phraseWordCount {
-		return nil, fmt.Errorf("the recovery phrase has %s, expected %d", formatCount(len(words), "word"), phraseWordCount)
-	}
-	for index, word := range words {
-		if _, isKnown := bip39.GetWordIndex(word); !isKnown {
-			return nil, fmt.Errorf("word %d of the recovery phrase is not in the BIP-39 word list; check its spelling", index+1)
-		}
-	}
-	seed, err := bip39.EntropyFromMnemonic(strings.Join(words, " "))
-	if err != nil {
-		return nil, errors.New("the checksum of the recovery phrase does not match: a word is wrong, or the order is")
-	}
-	return protocol.NewPrivateKey([32]byte(seed)), nil
+	return words, nil
 }
 
 // locateAccount returns the address in addressText if key belongs to it. If addressText is empty, it returns the only

@@ -2,9 +2,10 @@
 
 import type { Entry, Wallet } from "../src/index.js";
 import type { AccountState } from "./account.js";
-import { findElement, showMessage, showText } from "./dom.js";
+import { copyText, findElement, showMessage, showText } from "./dom.js";
 import { type Intent, paymentValidityMs } from "./intents.js";
 import type { Payer } from "./payer.js";
+import { openRefundDialog, sumRefunds } from "./refund.js";
 import { type AmountFormatter, type PaymentState, describeFee, describeIntent, describeIntentState, describeRejection, formatTime, shortenAddress } from "./text.js";
 
 interface Row extends PaymentState {
@@ -16,6 +17,10 @@ interface Row extends PaymentState {
   time?: Date;
   counterparty?: string;
   transactionId?: string;
+  /** Says how much of a credit is refunded. */
+  note?: string;
+  /** Present while a part of this credit can be refunded. */
+  refundable?: Entry;
 }
 
 const operationLabels: Partial<Record<Entry["kind"], string>> = {
@@ -30,13 +35,18 @@ const operationLabels: Partial<Record<Entry["kind"], string>> = {
   void: "Unsent payments voided",
 };
 
-function convertEntry(entry: Entry, ownAddress: string, formatAmount: AmountFormatter): Row {
+function convertEntry(entry: Entry, ownAddress: string, { formatAmount, entries }: AccountState): Row {
   const { kind, counterparty, amount, balanceChange, time } = entry;
   const feeSentence = describeFee(entry.fee, formatAmount);
   const common = { name: String(entry.sequence), time, transactionId: /[^0]/.test(entry.id) ? entry.id : undefined };
   const payment = { ...common, counterparty, reference: entry.reference, title: `To ${shortenAddress(counterparty)}` };
   if (kind === "credit") {
-    return { ...payment, title: `From ${shortenAddress(counterparty)}`, label: "Received", amount: `+${formatAmount(amount)}`, text: "", state: "verified" };
+    const refunded = sumRefunds(entry, entries);
+    return {
+      ...payment, title: `From ${shortenAddress(counterparty)}`, label: "Received", amount: `+${formatAmount(amount)}`, text: "", state: "verified",
+      note: refunded === 0n ? "" : `Refunded ${refunded < amount ? formatAmount(refunded) : "in full"}.`,
+      refundable: refunded < amount && counterparty !== ownAddress ? entry : undefined,
+    };
   }
   if (kind === "debit" && counterparty !== ownAddress) {
     return { ...payment, label: "Sent", amount: `−${formatAmount(amount)}`, text: `The money has left your account. ${feeSentence}`, state: "verified" };
@@ -78,12 +88,12 @@ function listRows(wallet: Wallet, account: AccountState, payer: Payer): Row[] {
   const oldestTime = account.countOlderEntries() > 0 ? getTime(account.entries.at(-1)) : 0;
   const finished = [
     ...intentRows.filter((row) => row.state !== "pending" && getTime(row) >= oldestTime),
-    ...[...unmatched].map((entry) => convertEntry(entry, wallet.address, account.formatAmount)),
+    ...[...unmatched].map((entry) => convertEntry(entry, wallet.address, account)),
   ];
   return [...intentRows.filter((row) => row.state === "pending"), ...finished.sort((first, second) => getTime(second) - getTime(first))];
 }
 
-function renderRow(element: HTMLElement, row: Row): void {
+function renderRow(element: HTMLElement, row: Row, openRefund: (credit: Entry) => void): void {
   const needsExplanation = row.state === "pending" || row.state === "failed";
   const fields = {
     title: row.title,
@@ -91,7 +101,7 @@ function renderRow(element: HTMLElement, row: Row): void {
     label: row.label,
     time: row.time && formatTime(row.time),
     reference: row.reference,
-    note: needsExplanation ? row.text : "",
+    note: needsExplanation ? row.text : row.note,
     explanation: needsExplanation ? "" : row.text,
     counterparty: row.counterparty,
     transaction: row.transactionId,
@@ -99,6 +109,11 @@ function renderRow(element: HTMLElement, row: Row): void {
   for (const [name, text = ""] of Object.entries(fields)) {
     showMessage(element.querySelector(`.${name}`) as HTMLElement, { text, state: name === "label" ? row.state : undefined });
   }
+  const [copyStatus, copy, refund] = [".copy-status", ".copy", ".refund"].map((selector) => element.querySelector(selector) as HTMLElement);
+  const { counterparty, refundable } = row;
+  [copy.hidden, refund.hidden] = [counterparty === undefined, refundable === undefined];
+  copy.onclick = () => counterparty && copyText(counterparty, copyStatus, "The address is copied.");
+  refund.onclick = () => refundable && openRefund(refundable);
   Object.assign(element.dataset, { name: row.name, label: row.label });
 }
 
@@ -107,7 +122,7 @@ export function renderActivity(wallet: Wallet, account: AccountState, payer: Pay
   const elements = new Map([...list.querySelectorAll("li")].map((element) => [element.dataset["name"], element]));
   rows.forEach((row, index) => {
     const element = elements.get(row.name) ?? (findElement<HTMLTemplateElement>("payment-row").content.children[0].cloneNode(true) as HTMLElement);
-    renderRow(element, row);
+    renderRow(element, row, (credit) => void openRefundDialog(wallet, account, credit));
     if (list.children[index] !== element) {
       list.insertBefore(element, list.children[index] ?? null);
     }

@@ -1,7 +1,9 @@
 // Shows the recovery phrase, and checks that its owner has written it down.
 
-import { findElement, findInput, handleSubmit, selectElement, showText } from "./dom.js";
-import { type KeyRecord, amendKeyRecord } from "./keys.js";
+import { deselectEvent, findElement, findInput, handleSubmit, selectElement, showText } from "./dom.js";
+import { type KeyRecord, recordBackup } from "./keys.js";
+import { decryptPhrase } from "./phrase.js";
+import { formatError } from "./text.js";
 
 /** Returns one random index into each third of a phrase. */
 function chooseWordIndexes(wordCount: number): number[] {
@@ -10,22 +12,29 @@ function chooseWordIndexes(wordCount: number): number[] {
 
 /** isPersistent says whether the browser has promised not to evict the key. */
 export function startBackupPanel(record: KeyRecord, address: string, isPersistent: Promise<boolean>): void {
-  const words = record.phrase?.split(" ");
-  const renderState = () => {
+  /** Empty unless they are shown or checked. */
+  let words: string[] = [];
+  const hideWords = () => {
+    words = [];
     findElement("backup-reminder").hidden = record.isBackedUp === true;
     showText("backup-status", record.isBackedUp ? "You have a backup of this wallet." : "", "verified");
     findElement("words").replaceChildren();
-    selectElement(words === undefined ? "backup-impossible" : "backup-start");
+    findElement<HTMLFormElement>("backup-check").reset();
+    selectElement(record.encryptedPhrase !== undefined ? "backup-start" : record.isBackedUp ? "backup-erased" : "backup-impossible");
   };
-  renderState();
+  hideWords();
+  document.addEventListener("visibilitychange", () => document.hidden && hideWords());
+  findElement("backup").addEventListener(deselectEvent, hideWords);
   void isPersistent.then((isGranted) => (findElement("eviction-warning").hidden = isGranted));
   findElement("backup-open").onclick = () => selectElement("backup");
-  if (words === undefined) {
-    return;
-  }
   let indexes: number[] = [];
   showText("backup-address", address);
-  findElement("reveal").onclick = findElement("check-back").onclick = () => {
+  findElement("reveal").onclick = findElement("check-back").onclick = async () => {
+    const phrase = record.encryptedPhrase && (await decryptPhrase(record.encryptedPhrase));
+    if (phrase === undefined || document.hidden || findElement("backup").hidden) {
+      return;
+    }
+    words = phrase.split(" ");
     findElement("words").replaceChildren(...words.map((word) => Object.assign(document.createElement("li"), { textContent: word })));
     showText("backup-status", "");
     selectElement("backup-words");
@@ -41,7 +50,6 @@ export function startBackupPanel(record: KeyRecord, address: string, isPersisten
     if (wrongIndex !== undefined) {
       return showText("backup-status", `Word ${wrongIndex + 1} is not the one in your phrase. Check what you wrote down.`, "failed");
     }
-    await amendKeyRecord(record, { isBackedUp: true });
-    renderState();
+    await recordBackup(record).then(hideWords, (error) => showText("backup-status", `The browser could not store that: ${formatError(error)}`, "failed"));
   });
 }

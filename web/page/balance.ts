@@ -1,5 +1,6 @@
 // Renders the balance, and says how current it is.
 
+import { NaloraError } from "../src/types.js";
 import type { AccountState, Snapshot } from "./account.js";
 import { findElement, showText } from "./dom.js";
 import { explainReadError, formatClockWarning, formatError, formatTime } from "./text.js";
@@ -22,6 +23,7 @@ export function renderUnverified(snapshot: Snapshot | undefined, activity: strin
 }
 
 export function renderBalance({ verified, snapshot, error, formatAmount }: AccountState): void {
+  findElement("other-branch").hidden = !(error instanceof NaloraError && error.code === "other_branch");
   if (verified === undefined || error !== undefined || !navigator.onLine || performance.now() - verified.verifiedAt > maxCurrentAgeMs) {
     return renderUnverified(snapshot, "Checking with the network…", error);
   }

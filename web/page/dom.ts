@@ -22,9 +22,15 @@ export function showText(id: string, text: string, state?: Message["state"]): vo
   showMessage(findElement(id), { text, state });
 }
 
+/** selectElement dispatches it to the element that it hides. */
+export const deselectEvent = "deselect";
+
 /** Shows the element with id, and hides the others that have the same data-group. */
 export function selectElement(id: string): void {
   for (const element of document.querySelectorAll<HTMLElement>(`[data-group="${findElement(id).dataset["group"]}"]`)) {
+    if (!element.hidden && element.id !== id) {
+      element.dispatchEvent(new Event(deselectEvent));
+    }
     element.hidden = element.id !== id;
     document.querySelector(`[aria-controls="${element.id}"]`)?.setAttribute("aria-selected", String(element.id === id));
   }
@@ -42,12 +48,12 @@ export function handleSubmit(id: string, handler: () => Promise<void>): void {
   };
 }
 
-/** Copies text, and reports the result in the element statusId. */
-export async function copyText(text: string, statusId: string, confirmation: string): Promise<void> {
+/** Copies text, and reports the result in the element status. */
+export async function copyText(text: string, status: HTMLElement, confirmation: string): Promise<void> {
   try {
     await navigator.clipboard.writeText(text);
-    showText(statusId, confirmation, "verified");
+    showMessage(status, { text: confirmation, state: "verified" });
   } catch {
-    showText(statusId, "The browser did not allow copying. Select the text and copy it yourself.", "failed");
+    showMessage(status, { text: "The browser did not allow copying. Select the text and copy it yourself.", state: "failed" });
   }
 }

@@ -62,6 +62,15 @@ export class IntentStore {
     return new IntentStore(database, networkId, address);
   }
 
+  /** Returns the intents of an account that is not open. */
+  static async readIntents(networkId: string, address: string): Promise<Intent[]> {
+    const store = await IntentStore.open(networkId, address);
+    return store.listIntents().finally(() => {
+      store.#channel.close();
+      store.#database.close();
+    });
+  }
+
   /** Calls listener after another tab has queued or finished an intent. */
   watchChanges(listener: () => void): void {
     this.#channel.onmessage = listener;

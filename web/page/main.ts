@@ -8,8 +8,8 @@ import { startBackupPanel } from "./backup.js";
 import { renderBalance, renderUnverified } from "./balance.js";
 import { findElement, selectElement, showText } from "./dom.js";
 import { IntentStore } from "./intents.js";
-import { type AccountLocation, type KeyRecord, amendKeyRecord, loadKeyRecord } from "./keys.js";
-import { type PageNetwork, fetchNetwork, findAccounts, inspectShards, openWallet, parseShardParameter } from "./network.js";
+import { type AccountLocation, type KeyRecord, exportKeyId, loadKeyRecord, migrateKeyRecords, storeAccount } from "./keys.js";
+import { type PageNetwork, fetchNetwork, findAccounts, inspectShards, openWallet, parseShardParameter, resetVerification } from "./network.js";
 import { Payer } from "./payer.js";
 import { startFaucet, startReceivePanel } from "./receive.js";
 import { SendForm } from "./send.js";
@@ -43,7 +43,7 @@ async function selectAccount(network: PageNetwork, record: KeyRecord): Promise<A
   if (record.account === undefined && shard === undefined) {
     const [found] = await retryUntilLoaded(() => inspectShards(network, record, findAccounts));
     if (found !== undefined) {
-      await amendKeyRecord(record, { account: { shard: found.shard } });
+      await storeAccount(record, { shard: found.shard });
     }
   }
   const stored = record.account;
@@ -55,7 +55,7 @@ async function selectAccount(network: PageNetwork, record: KeyRecord): Promise<A
 }
 
 async function buildSnapshotKey(network: PageNetwork, record: KeyRecord, { shard, address }: AccountLocation): Promise<string> {
-  return `nalora/${network.id}/snapshot/v1/${(await crypto.subtle.exportKey("jwk", record.publicKey)).x}/${address ?? shard}`;
+  return `nalora/${network.id}/snapshot/v1/${await exportKeyId(record)}/${address ?? shard}`;
 }
 
 /** Never resolves. */
@@ -68,23 +68,25 @@ async function runWallet(network: PageNetwork, record: KeyRecord, wallet: Wallet
   });
   const account = new AccountState(wallet, payer, snapshotKey);
   const form = new SendForm({ wallet, account, payer, store, networkId: network.id });
-  const renderCredit = startReceivePanel(network, wallet.address, account);
+  const renderRequest = startReceivePanel(network, wallet, account);
   const renderPage = () => {
     renderBalance(account);
-    renderCredit();
+    renderRequest();
     renderActivity(wallet, account, payer);
-    // The link is removed from the URL, so that a reload does not offer to pay it again.
+    // The link is removed from the URL, so that a reload after its payment does not offer it again.
     if (account.verified !== undefined && form.applyLink(location.hash)) {
       history.replaceState(null, "", location.pathname + location.search);
     }
     form.render();
     const isEmpty = account.verified?.balance.amount === 0n && payer.intents.every(({ outcome }) => outcome !== undefined);
     findElement("replace").hidden = !(record.isBackedUp || isEmpty);
+    findElement("replace-hint").hidden = !findElement("replace").hidden;
   };
   startFaucet(network, wallet.address, () => endRefreshDelay());
   startBackupPanel(record, wallet.address, navigator.storage.persist());
   startWalletList(network, record, wallet.address);
   findElement("replace").onclick = () => offerRestore(network, "wallet");
+  findElement("reset-verification").onclick = () => void wallet.close().finally(() => resetVerification(network));
   findElement("older").onclick = () => account.readOlderEntries().then(renderPage);
   store.watchChanges(() => form.syncIntents());
   for (const eventName of ["online", "offline", "hashchange", "visibilitychange"]) {
@@ -115,7 +117,7 @@ async function startPage(): Promise<void> {
   }
   loadModule().catch(() => {}); // Wallet.open tries again.
   document.querySelectorAll<HTMLElement>("[role=tab]").forEach((tab) => (tab.onclick = () => selectElement(tab.getAttribute("aria-controls") ?? "")));
-  const [stored, network] = await Promise.all([loadKeyRecord(), retryUntilLoaded(fetchNetwork)]);
+  const [stored, network] = await Promise.all([migrateKeyRecords().then(loadKeyRecord), retryUntilLoaded(fetchNetwork)]);
   showText("network", network.genesis.name);
   const record = stored ?? (await offerNewWallet(network));
   selectElement("wallet");

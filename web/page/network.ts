@@ -36,3 +36,10 @@ export async function findAccounts(wallets: Wallet[]): Promise<{ shard: number; 
   const accounts = await Promise.all(wallets.map(async (wallet, shard) => ({ shard, address: wallet.address, ...(await wallet.getBalance()) })));
   return accounts.filter(({ exists }) => exists).sort((first, second) => Number(second.amount - first.amount));
 }
+
+/** Deletes what the page has verified about network, and reloads it. Keys and intents stay. */
+export function resetVerification(network: PageNetwork): void {
+  const prefixes = ["checkpoint", "height", "signing", "snapshot", "request"].map((kind) => `nalora/${network.id}/${kind}/`);
+  Object.keys(localStorage).filter((name) => prefixes.some((prefix) => name.startsWith(prefix))).forEach((name) => localStorage.removeItem(name));
+  location.reload();
+}

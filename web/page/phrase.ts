@@ -28,9 +28,27 @@ export function parsePhrase(text: string): string {
   return words.join(" ");
 }
 
+/** Returns a key pair whose private key cannot be exported. */
 export async function deriveKeys(phrase: string): Promise<CryptoKeyPair> {
   const encoded = new Uint8Array([...privateKeyPrefix, ...mnemonicToEntropy(phrase, wordlist)]);
-  const privateKey = await crypto.subtle.importKey("pkcs8", encoded, "Ed25519", true, ["sign"]);
-  const { kty, crv, x } = await crypto.subtle.exportKey("jwk", privateKey);
-  return { privateKey, publicKey: await crypto.subtle.importKey("jwk", { kty, crv, x }, "Ed25519", true, ["verify"]) };
+  const importPrivateKey = (isExtractable: boolean) => crypto.subtle.importKey("pkcs8", encoded, "Ed25519", isExtractable, ["sign"]);
+  const { kty, crv, x } = await crypto.subtle.exportKey("jwk", await importPrivateKey(true)); // Web Crypto has no other way to the public key.
+  return { privateKey: await importPrivateKey(false), publicKey: await crypto.subtle.importKey("jwk", { kty, crv, x }, "Ed25519", true, ["verify"]) };
+}
+
+/** A phrase under an AES-GCM key that cannot be exported. */
+export interface EncryptedPhrase {
+  key: CryptoKey;
+  iv: Uint8Array<ArrayBuffer>;
+  ciphertext: ArrayBuffer;
+}
+
+export async function encryptPhrase(phrase: string): Promise<EncryptedPhrase> {
+  const key = await crypto.subtle.generateKey({ name: "AES-GCM", length: 256 }, false, ["encrypt", "decrypt"]);
+  const iv = crypto.getRandomValues(new Uint8Array(12));
+  return { key, iv, ciphertext: await crypto.subtle.encrypt({ name: "AES-GCM", iv }, key, new TextEncoder().encode(phrase)) };
+}
+
+export async function decryptPhrase({ key, iv, ciphertext }: EncryptedPhrase): Promise<string> {
+  return new TextDecoder().decode(await crypto.subtle.decrypt({ name: "AES-GCM", iv }, key, ciphertext));
 }

@@ -1,14 +1,14 @@
 // Shows the address and a payment link, as text and as a QR code.
 
 import { encode } from "uqr";
+import type { Wallet } from "../src/index.js";
 import type { AccountState } from "./account.js";
-import { copyText, findElement, findInput, showText } from "./dom.js";
+import { copyText, findElement, findInput, showMessage, showText } from "./dom.js";
 import { formatLink, parseAmount, parseReference } from "./input.js";
 import type { PageNetwork } from "./network.js";
-import { formatError, formatTime, shortenAddress } from "./text.js";
+import { RequestTracker, type StoredRequest } from "./request.js";
+import { type AmountFormatter, type Message, formatError, formatTime, shortenAddress } from "./text.js";
 
-/** The block time that follows from a balance of this age is still accurate. */
-const maxBalanceAgeMs = 5000;
 const faucetAmount = "1000000";
 
 function drawQrCode(text: string): void {
@@ -18,61 +18,96 @@ function drawQrCode(text: string): void {
   findElement("qr-path").setAttribute("d", squares.join(""));
 }
 
-/** Returns the function that renders the newest verified credit since the panel was opened or its request was changed. */
-export function startReceivePanel(network: PageNetwork, address: string, account: AccountState): () => void {
+function describeRequestState({ amount, reference, credits }: StoredRequest, formatAmount: AmountFormatter): Message {
+  const newest = credits.at(-1);
+  if (newest === undefined) {
+    return { text: `Waiting for a payment with the reference “${reference}”.` };
+  }
+  const receivedAmount = credits.reduce((sum, credit) => sum + BigInt(credit.amount), 0n);
+  const excess = receivedAmount - BigInt(amount ?? receivedAmount);
+  const source = `${credits.length > 1 ? `in ${credits.length} payments, the last ` : ""}from ${shortenAddress(newest.payer)} on ${formatTime(new Date(newest.time))}`;
+  if (excess < 0n) {
+    return { text: `Not paid in full: ${formatAmount(-excess)} is missing. Only ${formatAmount(receivedAmount)} arrived for “${reference}” ${source}.`, state: "failed" };
+  }
+  const remark = excess > 0n ? ` That is ${formatAmount(excess)} more than you asked for.` : "";
+  return { text: `Paid. Received ${formatAmount(receivedAmount)} ${source}, for “${reference}”.${remark}`, state: "verified" };
+}
+
+/** Returns the function that renders the request, and checks the entries that are new since its last call. */
+export function startReceivePanel(network: PageNetwork, wallet: Wallet, account: AccountState): () => void {
+  const [{ address }, tracker] = [wallet, new RequestTracker(wallet, account, network.id)];
   let link = "";
-  /** The balance that was verified when the request changed. It may lack earlier credits, for example while the page is offline. */
-  let outdated = account.verified;
-  /** The block time up to which credits precede the request. */
-  let requestedAt: number | undefined;
-  /** A lower bound of requestedAt. The next balance can be from a gateway that lags. */
-  let earliestRequestedAt = -Infinity;
-  let [rendered, renderedAt] = [account.verified, 0];
-  const renderCredit = () => {
-    if (account.verified !== rendered) {
-      [rendered, renderedAt] = [account.verified, Date.now()]; // Unlike performance.now(), it advances while the device sleeps.
-    }
-    if (account.verified !== outdated && account.verified?.isStalled === false) {
-      requestedAt ??= Math.max(earliestRequestedAt, account.verified.balance.time.getTime());
-    }
-    const earlierEntryCount = outdated?.balance.entryCount ?? 0;
-    const credit = account.entries.find(({ kind, sequence, time }) => kind === "credit" && sequence > earlierEntryCount && time.getTime() > (requestedAt ?? Infinity));
-    const text = credit && `Received ${account.formatAmount(credit.amount)} from ${shortenAddress(credit.counterparty)} on ${formatTime(credit.time)}.`;
-    showText("received", text ?? "", "verified");
+  /** Why the inputs are no request. */
+  let inputError: unknown;
+  /** The number of entries when the inputs last changed, or when the page first verified it. */
+  let earlierEntryCount: number | undefined;
+  const renderOtherCredit = () => {
+    const { request } = tracker;
+    earlierEntryCount ??= account.verified?.balance.entryCount;
+    const credit = account.entries.find(({ kind, sequence }) => kind === "credit" && sequence > (earlierEntryCount ?? Infinity) &&
+      (request === undefined || (sequence <= request.checkedSequence && request.credits.every((paying) => paying.sequence !== sequence))));
+    const text = credit && `${account.formatAmount(credit.amount)} arrived from ${shortenAddress(credit.counterparty)} on ${formatTime(credit.time)}, ${
+      credit.reference === "" ? "without a reference" : `with the reference “${credit.reference}”`}.`;
+    showText("other-credit", text === undefined ? "" : `${request === undefined ? "" : "Not for this request: "}${text}`);
   };
-  const updateLink = () => {
-    outdated = account.verified; // An earlier credit must not appear as the payment of a new request.
-    const isCurrent = outdated?.balance.isStale === false && navigator.onLine && Math.abs(Date.now() - renderedAt) < maxBalanceAgeMs;
-    earliestRequestedAt = account.estimateBlockTime();
-    requestedAt = isCurrent ? earliestRequestedAt : undefined;
-    renderCredit();
+  const renderLink = () => {
+    const amount = tracker.request?.amount === undefined ? undefined : BigInt(tracker.request.amount);
+    const previousLink = link;
+    link = inputError ? "" : formatLink(location.origin + location.pathname, network.id, { recipient: address, amount, reference: tracker.request?.reference ?? "" });
+    findElement<HTMLButtonElement>("share").disabled = findElement<HTMLButtonElement>("copy-link").disabled = link === "";
+    if (link === "") {
+      findElement("qr-path").setAttribute("d", ""); // The code of an earlier amount must not be paid.
+      return showText("qr-caption", formatError(inputError), "failed");
+    }
+    if (link !== previousLink) {
+      drawQrCode(link);
+    }
+    showText("qr-caption", amount === undefined ? "Scan to pay this wallet" : `Scan to pay ${account.formatAmount(amount)}`);
+  };
+  const renderRequest = () => {
+    renderLink();
+    showMessage(findElement("received"), tracker.request === undefined ? { text: "" } : describeRequestState(tracker.request, account.formatAmount));
+    findElement("new-request").hidden = tracker.request === undefined;
+    renderOtherCredit();
+    tracker.checkNewEntries().then((hasChanged) => hasChanged && renderRequest(), console.warn); // The next refresh tries again.
+  };
+  const applyInputs = () => {
+    const inputs = { amount: findInput("request-amount").value.trim(), reference: findInput("request-reference").value };
+    [inputError, earlierEntryCount] = [undefined, undefined];
     showText("receive-status", "");
     try {
-      const text = findInput("request-amount").value.trim();
-      if (text !== "" && account.snapshot === undefined) {
+      tracker.clearRequest();
+      if (inputs.amount !== "" && account.snapshot === undefined) {
         throw new Error("An amount needs the network's currency, which is not verified yet.");
       }
-      const amount = text === "" ? undefined : parseAmount(text, account.snapshot?.currency, navigator.language);
-      const reference = parseReference(findInput("request-reference").value);
-      link = formatLink(location.origin + location.pathname, network.id, { recipient: address, amount, reference });
-      drawQrCode(link);
-      showText("qr-caption", amount === undefined ? "Scan to pay this wallet" : `Scan to pay ${account.formatAmount(amount)}`);
+      const amount = inputs.amount === "" ? undefined : parseAmount(inputs.amount, account.snapshot?.currency, navigator.language);
+      const reference = parseReference(inputs.reference);
+      if (amount !== undefined || reference !== "") {
+        tracker.replaceRequest(inputs, amount, reference);
+      }
     } catch (error) {
-      link = "";
-      findElement("qr-path").setAttribute("d", ""); // The code of an earlier amount must not be paid.
-      showText("qr-caption", formatError(error), "failed");
+      inputError = error;
     }
-    findElement<HTMLButtonElement>("share").disabled = findElement<HTMLButtonElement>("copy-link").disabled = link === "";
+    renderRequest();
+  };
+  const fillInputs = ({ amount, reference } = { amount: "", reference: "" }) => {
+    findInput("request-amount").value = amount;
+    findInput("request-reference").value = reference;
   };
   showText("address", address);
-  updateLink();
-  findElement("receive").oninput = updateLink;
-  findElement("receive-tab").addEventListener("click", updateLink);
-  findElement("copy-address").onclick = () => copyText(address, "receive-status", "The address is copied.");
-  findElement("copy-link").onclick = () => copyText(link, "receive-status", "The payment link is copied.");
+  fillInputs(tracker.request?.inputs);
+  renderRequest();
+  findElement("receive").oninput = applyInputs;
+  findElement("receive-tab").addEventListener("click", () => inputError && applyInputs());
+  findElement("new-request").onclick = () => {
+    fillInputs();
+    applyInputs();
+  };
+  findElement("copy-address").onclick = () => copyText(address, findElement("receive-status"), "The address is copied.");
+  findElement("copy-link").onclick = () => copyText(link, findElement("receive-status"), "The payment link is copied.");
   findElement("share").hidden = !("share" in navigator);
   findElement("share").onclick = () => navigator.share({ title: "Pay me", url: link }).catch(() => {}); // It rejects if the sheet is dismissed.
-  return renderCredit;
+  return renderRequest;
 }
 
 /** Shows the button for test money, if the network has a faucet. */

@@ -6,10 +6,14 @@ import { findElement, findInput, handleSubmit, selectElement, showMessage, showT
 import { InputError, formatInput, normalizeAddress, parseAmount, parseLink, parseReference } from "./input.js";
 import { type Intent, type IntentStore, paymentValidityMs } from "./intents.js";
 import type { Payer } from "./payer.js";
+import { ReviewChecks } from "./review_checks.js";
 import { type Message, describeIntent, describeIntentState, formatError, formatTime, shortenAddress } from "./text.js";
 
 /** The second tap of a double tap must not confirm a payment that nobody has read, or reach the form after a confirmation. */
 const confirmDelayMs = 600;
+const inputIds = ["recipient", "amount", "reference"];
+/** The state of the history entry that lets the browser's Back button close the review. */
+const reviewHistoryState = "review";
 
 interface Review {
   key: string;
@@ -17,6 +21,7 @@ interface Review {
   amount: bigint;
   reference: string;
   fee: bigint;
+  checks: ReviewChecks;
 }
 
 export interface SendServices {
@@ -35,9 +40,11 @@ export class SendForm {
   #result: string | Message = { text: "" };
   /** That of the dialog, while it is open. */
   #review?: Review;
+  /** The review cannot be confirmed while it runs. */
+  #delayTimer?: number;
   /** What the last payment link has put into each input. */
-  readonly #linkValues = new Map<string, string>();
-  /** The names of the intents that this tab has seen pending. One that has failed stays until the next confirmation. */
+  #linkValues = new Map<string, string>();
+  /** The names of the intents that this tab has seen pending. Their results stay until the next confirmation. */
   readonly #watchedNames = new Set<string>();
 
   constructor(services: SendServices) {
@@ -51,6 +58,28 @@ export class SendForm {
     handleSubmit("payment", () => this.#openReview().catch((error) => this.#reportRefusal(error)));
     findElement("send-all").onclick = () => this.#fillWholeBalance();
     findElement("review-cancel").onclick = () => this.#dialog.close();
+    addEventListener("popstate", () => this.#dialog.close());
+    this.#loadDraft();
+  }
+
+  #buildDraftKey(): string {
+    return `nalora/${this.#services.networkId}/draft/v1/${this.#services.wallet.address}`;
+  }
+
+  /** The draft lets the form survive a reload of its tab. */
+  #loadDraft(): void {
+    const { values = [], linkValues = [] } = JSON.parse(sessionStorage.getItem(this.#buildDraftKey()) ?? "{}");
+    inputIds.forEach((id, index) => (findInput(id).value = values[index] ?? ""));
+    this.#linkValues = new Map(linkValues);
+  }
+
+  #saveDraft(): void {
+    sessionStorage.removeItem(this.#buildDraftKey()); // If the storage is full, no earlier draft remains.
+    try {
+      sessionStorage.setItem(this.#buildDraftKey(), JSON.stringify({ values: inputIds.map((id) => findInput(id).value), linkValues: [...this.#linkValues] }));
+    } catch (error) {
+      console.warn(error);
+    }
   }
 
   /** Fills the form and returns true if text is a payment link. It needs a verified currency, and never pays. */
@@ -138,12 +167,14 @@ export class SendForm {
     return recipient;
   }
 
-  /** No step makes a request, so the review opens at once on any link. */
+  /** No step waits for a request, so the review opens at once on any link. */
   async #openReview(): Promise<void> {
     const { wallet, account: { formatAmount } } = this.#services;
     const [recipient, amount, reference] = [await this.#readRecipient(), this.#readAmount(), parseReference(findInput("reference").value)];
     this.#checkBalance(amount);
-    const review = { key: await wallet.generateKey(), recipient, amount, reference, fee: this.#getTariff().fee };
+    const key = await wallet.generateKey();
+    const checks = new ReviewChecks(wallet, this.#services.account, { recipient, amount, reference }, () => this.render());
+    const review = { key, recipient, amount, reference, fee: this.#getTariff().fee, checks };
     showText("review-recipient", recipient);
     showText("review-amount", formatAmount(amount));
     showText("review-reference", reference || "None");
@@ -152,30 +183,37 @@ export class SendForm {
     findElement("confirm").textContent = `Pay ${formatAmount(amount + review.fee)}`;
     findElement("confirm").onclick = () => this.#confirmReview(review);
     this.#review = review;
-    this.#renderWarning(review);
     this.#delayConfirmation();
+    this.#renderWarning(review);
+    if (history.state !== reviewHistoryState) {
+      history.pushState(reviewHistoryState, "");
+    }
     this.#dialog.showModal();
   }
 
   #delayConfirmation(): void {
-    const button = findElement<HTMLButtonElement>("confirm");
-    button.disabled = true;
-    setTimeout(() => (button.disabled = false), confirmDelayMs);
+    clearTimeout(this.#delayTimer);
+    this.#delayTimer = setTimeout(() => {
+      this.#delayTimer = undefined;
+      this.render();
+    }, confirmDelayMs);
   }
 
   /** Another tab can pay while the review is open, so every rendering repeats this. */
   #renderWarning(review: Review): void {
     const isStalled = this.#services.account.verified?.isStalled;
     const delayWarning = isStalled || !navigator.onLine ? "Payments are delayed now. If this one expires before it is confirmed, it costs nothing." : "";
-    const warning = `${this.#warnOfRepeat(review)} ${delayWarning}`.trim();
-    if (warning !== "" && findElement("review-warning").textContent === "") {
+    const warning = [this.#warnOfRepeat(review), ...review.checks.listWarnings(), delayWarning].filter(Boolean).join(" ");
+    if (warning !== "" && warning !== findElement("review-warning").textContent) {
       this.#delayConfirmation();
     }
     showText("review-warning", warning, "pending");
+    showText("review-checks", review.checks.isRunning ? "Checking the recipient…" : "");
+    findElement<HTMLButtonElement>("confirm").disabled = review.checks.isRunning || this.#delayTimer !== undefined;
   }
 
   /** Two equal payments are legitimate, so the payer is only told. */
-  #warnOfRepeat({ recipient, amount, reference }: Review): string {
+  #warnOfRepeat({ recipient, amount, reference, checks }: Review): string {
     const { payer, account } = this.#services;
     const isEqual = (other: { amount: string | bigint; reference: string }, payee: string) =>
       payee === recipient && BigInt(other.amount) === amount && other.reference === reference;
@@ -185,7 +223,7 @@ export class SendForm {
     }
     const settled = intents.find(({ outcome }) => outcome?.status === "settled"); // The history may not include it yet.
     const paidAt = account.entries.find((entry) => entry.kind === "debit" && isEqual(entry, entry.counterparty))?.time
-      ?? (settled && new Date(settled.terms.validUntil - paymentValidityMs));
+      ?? (settled && new Date(settled.terms.validUntil - paymentValidityMs)) ?? checks.paidAt;
     return paidAt === undefined ? "" : `You made the same payment on ${formatTime(paidAt)}. This would be a second one.`;
   }
 
@@ -229,6 +267,7 @@ export class SendForm {
 
   #setResult(result: string | Message): void {
     this.#result = result;
+    this.#saveDraft();
     this.#form.querySelectorAll("input").forEach((input) => (input.ariaInvalid = null));
     this.render();
   }
@@ -246,7 +285,7 @@ export class SendForm {
     }
     const pending = payer.intents.filter((intent) => intent.outcome === undefined && intent !== formIntent).map(describeIntent);
     showText("pending", pending.length === 0 ? "" : `Already being paid: ${pending.join("; ")}. This form makes another payment.`, "pending");
-    this.#renderFailures(formIntent);
+    this.#renderOtherResults(formIntent);
     if (this.#dialog.open && this.#review !== undefined) {
       this.#renderWarning(this.#review);
     }
@@ -257,15 +296,17 @@ export class SendForm {
     }
   }
 
-  /** Reports the payments other than that of the form which have ended unpaid while this tab was open. */
-  #renderFailures(formIntent?: Intent): void {
+  /** Reports the payments other than that of the form which have ended while this tab was open. */
+  #renderOtherResults(formIntent?: Intent): void {
     const { account, payer } = this.#services;
     payer.intents.filter(({ outcome }) => outcome === undefined).forEach(({ name }) => this.#watchedNames.add(name));
-    const failures = payer.intents.filter((intent) => intent !== formIntent && this.#watchedNames.has(intent.name)).flatMap((intent) => {
+    const results = payer.intents.filter((intent) => intent !== formIntent && this.#watchedNames.has(intent.name)).map((intent) => {
       const { label, text, state } = describeIntentState(intent, account.getProgress(intent), account.formatAmount);
-      return state === "failed" ? [`${label}: ${describeIntent(intent)}. ${text}`] : [];
+      return { text: `${label}: ${describeIntent(intent)}. ${text}`, state };
     });
-    showText("failures", failures.join(" "), "failed");
+    for (const [id, state] of [["successes", "verified"], ["failures", "failed"]] as const) {
+      showText(id, results.filter((result) => result.state === state).map(({ text }) => text).join(" "), state);
+    }
   }
 
   #describeCost(fee: bigint): string {

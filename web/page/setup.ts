@@ -3,9 +3,9 @@
 import { NaloraError, type Network } from "../src/index.js";
 import { findElement, findInput, handleSubmit, selectElement, showText } from "./dom.js";
 import { InputError, normalizeAddress } from "./input.js";
-import { type AccountLocation, type KeyRecord, loadKeyRecord, updateKeyRecord } from "./keys.js";
+import { type AccountLocation, type KeyRecord, deriveKeyRecord, loadKeyRecord, updateKeyRecord } from "./keys.js";
 import { findAccounts, inspectShards, openWallet, parseShardParameter } from "./network.js";
-import { deriveKeys, generatePhrase, parsePhrase } from "./phrase.js";
+import { encryptPhrase, generatePhrase, parsePhrase } from "./phrase.js";
 import { explainReadError, formatError } from "./text.js";
 import { openStoredWallet } from "./wallets.js";
 
@@ -13,10 +13,13 @@ import { openStoredWallet } from "./wallets.js";
 export function offerNewWallet(network: Network): Promise<KeyRecord> {
   const shard = parseShardParameter(network) ?? 0;
   selectElement("welcome");
+  const renderLinkNotice = () => (findElement("welcome-link").hidden = !new URLSearchParams(location.hash.slice(1)).has("to"));
+  renderLinkNotice();
+  addEventListener("hashchange", renderLinkNotice);
   return new Promise((resolve, reject) => {
     const createWallet = async () => {
       const phrase = generatePhrase();
-      const created = { ...(await deriveKeys(phrase)), phrase, account: { shard } };
+      const created = { ...(await deriveKeyRecord(phrase)), encryptedPhrase: await encryptPhrase(phrase), account: { shard } };
       return updateKeyRecord((stored) => stored ?? created); // Another tab may have come first.
     };
     findElement("create").onclick = () => createWallet().then(resolve, reject);
@@ -68,9 +71,9 @@ export function offerRestore(network: Network, previousId: string): void {
   const restoreWallet = async () => {
     const phrase = parsePhrase(findInput("restore-phrase").value);
     showText("restore-status", "Looking for your account…", "pending");
-    const keys = await deriveKeys(phrase);
+    const keys = await deriveKeyRecord(phrase);
     const account = await locateAccount(network, keys, normalizeAddress(findInput("restore-address").value));
-    const storeWallet = () => updateKeyRecord(() => ({ ...keys, phrase, account, isBackedUp: true })).then(() => {
+    const storeWallet = () => updateKeyRecord(() => ({ ...keys, account, isBackedUp: true })).then(() => {
       findElement<HTMLFormElement>("restore").reset();
       openStoredWallet();
     });
@@ -78,7 +81,7 @@ export function offerRestore(network: Network, previousId: string): void {
     if (isCancelled) {
       return;
     }
-    if (stored === undefined || stored.isBackedUp || stored.phrase === phrase) {
+    if (stored === undefined || stored.isBackedUp || stored.keyId === keys.keyId) {
       return storeWallet();
     }
     showConfirmation("This browser already has another wallet, which has no backup and may hold money. It will be listed under “Other wallets in this browser”.");
@@ -87,8 +90,15 @@ export function offerRestore(network: Network, previousId: string): void {
   showConfirmation("");
   selectElement("restore");
   findElement("restore").oninput = () => showConfirmation("");
+  document.onvisibilitychange = () => {
+    if (document.hidden && findInput("restore-phrase").value !== "") {
+      findInput("restore-phrase").value = "";
+      showText("restore-status", "The words were erased from this form when you left the page.", "pending");
+    }
+  };
   findElement("restore-back").onclick = () => {
     isCancelled = true;
+    findElement<HTMLFormElement>("restore").reset();
     selectElement(previousId);
   };
   handleSubmit("restore", () => restoreWallet().catch(reportFailure));

@@ -44,6 +44,9 @@ export function explainReadError(error: unknown): string {
   if (!navigator.onLine) {
     return "You are offline.";
   }
+  if (code === "other_branch") {
+    return "The network's history does not continue the one that this wallet has verified.";
+  }
   if (code === "key_refused") {
     return "The network refuses this wallet's key. If the key was replaced on another device, use the new one.";
   }

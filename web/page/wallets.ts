@@ -1,9 +1,10 @@
 // Lists the other wallets of this browser, so that a restore never hides a key.
 
-import type { Network } from "../src/index.js";
 import { findElement, showMessage } from "./dom.js";
-import { type KeyRecord, listKeyRecords, selectKeyRecord, watchKeyRecords } from "./keys.js";
-import { openWallet } from "./network.js";
+import { IntentStore } from "./intents.js";
+import { type KeyRecord, exportKeyId, listKeyRecords, selectKeyRecord, watchKeyRecords } from "./keys.js";
+import { type PageNetwork, openWallet } from "./network.js";
+import { describeIntent } from "./text.js";
 
 /** Reloads the page without a shard in its URL, which would select another account. */
 export function openStoredWallet(): void {
@@ -12,11 +13,17 @@ export function openStoredWallet(): void {
 }
 
 /** One account can have several keys, such as a revoked one and a recovery key, so a row is identified by both. */
-async function buildRowId({ publicKey }: KeyRecord, address: string): Promise<string> {
-  return `${address}/${(await crypto.subtle.exportKey("jwk", publicKey)).x}`;
+async function buildRowId(record: KeyRecord, address: string): Promise<string> {
+  return `${address}/${await exportKeyId(record)}`;
 }
 
-async function renderWalletList(network: Network, ownRecord: KeyRecord, ownAddress: string): Promise<void> {
+/** Only the open wallet repeats its payments. */
+async function describePendingPayments(networkId: string, address: string): Promise<string> {
+  const pending = (await IntentStore.readIntents(networkId, address)).filter(({ outcome }) => outcome === undefined).map(describeIntent);
+  return pending.length === 0 ? "" : `Unfinished: ${pending.join("; ")}. Open this wallet to learn the result before you pay that again.`;
+}
+
+async function renderWalletList(network: PageNetwork, ownRecord: KeyRecord, ownAddress: string): Promise<void> {
   const rows = new Map<string, HTMLElement>();
   for (const [name, record] of await listKeyRecords()) {
     const wallet = await openWallet(network, record, record.account ?? { shard: 0 }).catch(() => undefined);
@@ -24,7 +31,8 @@ async function renderWalletList(network: Network, ownRecord: KeyRecord, ownAddre
     const row = findElement<HTMLTemplateElement>("wallet-row").content.children[0].cloneNode(true) as HTMLElement;
     const [address, backup, button] = row.children as HTMLCollectionOf<HTMLElement>;
     showMessage(address, { text: wallet?.address ?? "A wallet of another network" });
-    const notices = [wallet?.address === ownAddress ? "Another key of this account." : "", record.isBackedUp ? "" : "No backup: only this browser has its key."];
+    const usage = wallet?.address === ownAddress ? "Another key of this account." : wallet && (await describePendingPayments(network.id, wallet.address));
+    const notices = [usage, record.isBackedUp ? "" : "No backup: only this browser has its key."];
     showMessage(backup, { text: notices.join(" ").trim(), state: "pending" });
     button.onclick = () => {
       findElement("wallet-list").inert = true; // A second exchange would undo the first.
@@ -37,7 +45,7 @@ async function renderWalletList(network: Network, ownRecord: KeyRecord, ownAddre
   findElement("other-wallets").hidden = rows.size === 0;
 }
 
-export function startWalletList(network: Network, ownRecord: KeyRecord, ownAddress: string): void {
+export function startWalletList(network: PageNetwork, ownRecord: KeyRecord, ownAddress: string): void {
   let rendering = renderWalletList(network, ownRecord, ownAddress);
   watchKeyRecords(() => (rendering = rendering.then(() => renderWalletList(network, ownRecord, ownAddress))));
 }

@@ -1,5 +1,7 @@
 import { type Host, type MethodName, type Module, type WalletHandle, loadModule } from "./module.js";
-import type { Balance, Currency, Entry, KeyResult, Payment, PaymentResult, SignedPayment, Signer, Tariff, WalletOptions } from "./types.js";
+import type {
+  Balance, Currency, Entry, KeyResult, Payment, PaymentResult, RecipientStatus, Refund, RefundTotals, RequestState, SignedPayment, SignedRequest, Signer, Tariff, WalletOptions,
+} from "./types.js";
 import { NaloraError } from "./types.js";
 
 export * from "./types.js";
@@ -32,6 +34,10 @@ function encodePayment({ key, recipient, amount, reference, maxFee, validUntil }
 /** The fee is not enumerable, because JSON.stringify throws on a bigint and callers store results as JSON. */
 function decodeResult<Result extends PaymentResult>(result: Result): Result {
   return Object.defineProperty(result, "fee", { value: BigInt(result.fee), enumerable: false });
+}
+
+function decodeRequest(request: SignedRequest): SignedRequest {
+  return { ...request, amount: BigInt(request.amount), expiresAt: new Date(request.expiresAt) };
 }
 
 function convertError({ code, message }: Pick<NaloraError, "code" | "message">): never {
@@ -67,7 +73,7 @@ export class Wallet {
     };
     const publicKey = Array.from(signer.publicKey, (byte) => byte.toString(16).padStart(2, "0")).join("");
     const module = await loadModule();
-    return new Wallet(module, await module.openWallet(JSON.stringify({ ...config, publicKey }), host).catch(convertError));
+    return new Wallet(module, await module.openWallet(JSON.stringify({ config, publicKey }), host).catch(convertError));
   }
 
   async #callMethod(name: MethodName, request: unknown = {}, callback?: () => void) {
@@ -88,8 +94,9 @@ export class Wallet {
 
   /** Proves the fee and the currency. It contacts a gateway once per epoch. */
   async getTariff(): Promise<Tariff> {
-    const tariff = await this.#callMethod("getTariff");
-    return { ...tariff, fee: BigInt(tariff.fee), formatAmount: (minorUnits) => this.formatAmount(minorUnits, tariff.currency) };
+    const { fee, currencyCode: code, decimals } = await this.#callMethod("getTariff");
+    const currency = code === "" ? undefined : { code, decimals };
+    return { fee: BigInt(fee), ...(currency && { currency }), formatAmount: (minorUnits) => this.formatAmount(minorUnits, currency) };
   }
 
   /** Is Tariff.formatAmount for a stored currency, so it also works offline. */
@@ -130,6 +137,11 @@ export class Wallet {
     await this.#callMethod("validatePayment", encodePayment(payment));
   }
 
+  /** Reports whether recipient has an account, and whether its shard certifies blocks. */
+  checkRecipient(recipient: string): Promise<RecipientStatus> {
+    return this.#callMethod("checkRecipient", String(recipient));
+  }
+
   /** Pays, and waits up to 60 seconds for the verified result. Until that is final, repeat the call with the result's key. */
   async pay(payment: Payment, onDebited?: () => void): Promise<KeyResult> {
     return this.#callMethod("pay", encodePayment(payment), onDebited).then(decodeResult);
@@ -153,6 +165,42 @@ export class Wallet {
   /** Waits up to 60 seconds for the verified result. The payer's wallet cancels a payment that has expired, for a fee of at most its maxFee. */
   submitPayment(payment: SignedPayment, onDebited?: () => void): Promise<PaymentResult> {
     return this.#callMethod("submitPayment", { transaction: payment.transaction, key: payment.key }, onDebited).then(decodeResult);
+  }
+
+  /** Signs a new request for a payment to this account, which lasts an hour by default. reference has at most 39 bytes. */
+  async createRequest({ amount, reference = "", validForMs }: { amount: bigint; reference?: string; validForMs?: number }): Promise<SignedRequest> {
+    return this.#callMethod("createRequest", { amount: String(amount), reference: checkText("reference", reference), validForMs }).then(decodeRequest);
+  }
+
+  /** Returns the terms of a `nalora:` link whose signature is valid. It contacts no gateway. */
+  async parseRequest(link: string): Promise<SignedRequest> {
+    return this.#callMethod("parseRequest", checkText("link", link)).then(decodeRequest);
+  }
+
+  /** Pays link once, however often and on whichever device it is called. Repeat the call until the result is final or "expired". */
+  async payRequest(link: string, options?: { maxFee?: bigint; acceptsUnverifiedSigner?: boolean }, onDebited?: () => void): Promise<PaymentResult> {
+    const request = { link: checkText("link", link), maxFee: options?.maxFee?.toString(), acceptsUnverifiedSigner: options?.acceptsUnverifiedSigner };
+    return this.#callMethod("payRequest", request, onDebited).then(decodeResult);
+  }
+
+  /** For the payee, it covers every payer. For any other account, it covers that account's own payment. */
+  async getRequestState(link: string): Promise<RequestState> {
+    return this.#callMethod("getRequestState", checkText("link", link));
+  }
+
+  /** Pays a refund once, and never more than its original. Repeat the call unchanged until the result is final. */
+  async refund({ originalId, id, amount, maxFee }: Refund, onDebited?: () => void): Promise<PaymentResult> {
+    if (amount !== undefined && !(amount > 0n)) { // The module reads 0 as all that remains.
+      throw new NaloraError("invalid_input", `amount is ${amount}, expected more than 0`);
+    }
+    const request = { originalId: String(originalId), id: checkText("id", id), amount: amount?.toString(), maxFee: maxFee?.toString() };
+    return this.#callMethod("refund", request, onDebited).then(decodeResult);
+  }
+
+  /** Proves how much of a payment to this account it has refunded. */
+  async getRefundTotals(originalId: string): Promise<RefundTotals> {
+    const { refunded, refundable, count } = await this.#callMethod("getRefundTotals", String(originalId));
+    return { refunded: BigInt(refunded), refundable: BigInt(refundable), count };
   }
 
   /** Ends the wallet's requests, also those for payments without a final result. It withdraws nothing. */

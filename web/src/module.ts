@@ -20,11 +20,18 @@ export type MethodName =
   | "getTariff"
   | "generateKey"
   | "validatePayment"
+  | "checkRecipient"
   | "pay"
   | "lookUpKey"
   | "cancelKey"
   | "signPayment"
   | "submitPayment"
+  | "createRequest"
+  | "parseRequest"
+  | "payRequest"
+  | "getRequestState"
+  | "refund"
+  | "getRefundTotals"
   | "close";
 
 export interface WalletHandle extends Record<MethodName, (request: string, notify: () => void) => Promise<any>> {

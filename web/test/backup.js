@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { dirname, join } from "node:path";
 import { test } from "node:test";
-import { openFundedPage, readAddress, runInBrowser, sendPayment, waitForRows, waitForText } from "./browser.js";
+import { openFundedPage, readAddress, revealWords, runInBrowser, sendPayment, waitForRows, waitForText } from "./browser.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
@@ -33,8 +33,7 @@ void test("the words restore the money after the site's data is cleared, in the 
     await page.click("#backup-open");
     await page.locator("#eviction-warning").waitFor();
     assert.equal(await page.isVisible("#replace"), false);
-    await page.click("#reveal");
-    const words = await page.locator("#words li").allTextContents();
+    const words = await revealWords(page);
     await page.click("#written");
     await page.click("#check");
     await waitForText(page, "backup-status", "is not the one in your phrase");

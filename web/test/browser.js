@@ -66,6 +66,32 @@ export async function waitForRows(page, expected) {
   assert.equal(await page.locator("#payments li").count(), expected.length);
 }
 
+/** Returns the 24 words of the open wallet. @type {(page: Page) => Promise<string[]>} */
+export async function revealWords(page) {
+  await page.click("#backup-tab");
+  await page.click("#reveal");
+  await page.locator("#words li").first().waitFor();
+  return page.locator("#words li").allTextContents();
+}
+
+/** Passes the backup check after revealWords. @type {(page: Page, words: string[]) => Promise<void>} */
+export async function confirmBackup(page, words) {
+  await page.click("#written");
+  for (const index of [0, 1, 2]) {
+    await page.fill(`#check-word-${index}`, words[Number(await page.textContent(`#check-number-${index}`)) - 1]);
+  }
+  await page.click("#check");
+  await waitForText(page, "backup-status", "You have a backup");
+}
+
+/** Headless Chromium keeps every tab visible. @type {(page: Page, isHidden: boolean) => Promise<void>} */
+export function setTabHidden(page, isHidden) {
+  return page.evaluate((value) => {
+    Object.defineProperty(document, "hidden", { value, configurable: true });
+    document.dispatchEvent(new Event("visibilitychange", { bubbles: true }));
+  }, isHidden);
+}
+
 /** The row of the faucet's payment. */
 export const fundingRow = /From nal1.*Received.*faucet/;
 

@@ -25,10 +25,12 @@ void describe("lost and late responses", { concurrency: 2 }, () => {
     await requestFunds(pageUrl, await readAddress(page), 1000n);
     await page.click("#receive-tab");
     await page.fill("#request-amount", "10");
+    await page.fill("#request-reference", "faucet");
     await page.unrouteAll();
     await page.context().setOffline(false);
     await waitForText(page, "payments", "+10.00 EUR");
-    assert.equal(await page.textContent("#received"), "");
+    await waitForText(page, "other-credit", "Not for this request: 10.00 EUR");
+    assert.match((await page.textContent("#received")) ?? "", /^Waiting/);
     await requestFunds(pageUrl, await readAddress(page), 1000n);
     await waitForText(page, "received", "Received 10.00 EUR");
   });

@@ -182,7 +182,7 @@ void describe("the wallet page", { concurrency: 2 }, () => {
 
     await waitForText(payeePage, "received", "Received 12.50 EUR from nal1");
     await payeePage.fill("#request-reference", "next request");
-    assert.equal(await payeePage.textContent("#received"), "");
+    assert.match((await payeePage.textContent("#received")) ?? "", /^Waiting.*next request/);
     await payeePage.goto(pageUrl); // Without ?shard=1.
     await waitForRows(payeePage, [new RegExp(`\\+12\\.50 EUR\\s+Received.*${new Date().getFullYear()}.*${reference}.*${await readAddress(page)}`)]);
   });

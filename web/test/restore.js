@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { describe } from "node:test";
-import { openFundedPage, openTab, readAddress, requestFunds, runInBrowser, waitForText } from "./browser.js";
+import { confirmBackup, openFundedPage, openTab, readAddress, requestFunds, revealWords, runInBrowser, sendPayment, setTabHidden, submitRequests, waitForText } from "./browser.js";
 import { isGatewayUrl, pageUrl, testWithLatency } from "./latency.js";
 
 /** @typedef {import("playwright-core").Page} Page */
@@ -10,9 +10,7 @@ import { isGatewayUrl, pageUrl, testWithLatency } from "./latency.js";
 const other = { phrase: "", address: "" };
 await runInBrowser(async (page) => {
   await openFundedPage(page, pageUrl);
-  await page.click("#backup-open");
-  await page.click("#reveal");
-  Object.assign(other, { phrase: (await page.locator("#words li").allTextContents()).join(" "), address: await readAddress(page) });
+  Object.assign(other, { phrase: (await revealWords(page)).join(" "), address: await readAddress(page) });
 });
 
 /** @type {(page: Page) => Promise<void>} */
@@ -89,6 +87,49 @@ void describe("restoring", { concurrency: 2 }, () => {
     await submitOtherPhrase(page);
     await page.click("#restore-back");
   });
+
+  testWithLatency("a pending payment of a replaced wallet is listed, and finishes when that wallet is opened", async (page, payee) => {
+    await page.click("#backup-tab");
+    await waitForText(page, "replace-hint:visible", "once this one has a backup");
+    await confirmBackup(page, await revealWords(page));
+    await page.click("#send-tab");
+    await page.route(submitRequests, (route) => route.abort());
+    await sendPayment(page, payee.address, "3");
+    await waitForText(page, "result", /^Sending: 3\.00/);
+    await page.click("#backup-tab");
+    await page.click("#replace");
+    await Promise.all([page.waitForEvent("load"), submitOtherPhrase(page)]);
+    await waitForText(page, "wallet-list", "Unfinished: 3.00 EUR to nal1");
+    await Promise.all([page.waitForEvent("load"), page.click("#wallet-list button")]);
+    await waitForText(page, "pending", "Already being paid");
+    await page.unrouteAll();
+    await waitForText(page, "successes", "Paid: 3.00 EUR");
+  });
+
+  testWithLatency("a backup check counts although another tab has replaced the wallet", async (page) => {
+    const [address, restoringTab] = [await readAddress(page), await openTab(page, pageUrl)];
+    await restoreOverEmptyAccount(restoringTab);
+    await waitForText(restoringTab, "wallet-list", "No backup");
+    await confirmBackup(page, await revealWords(page));
+    await restoringTab.reload();
+    await waitForText(restoringTab, "wallet-list", address);
+    assert.doesNotMatch((await restoringTab.textContent("#wallet-list")) ?? "", /No backup/);
+    assert.equal(await readAddress(restoringTab), other.address);
+  }, (page) => page.goto(pageUrl).then(() => page.click("#create")));
+
+  testWithLatency("shown and typed words disappear when their tab is left", async (page) => {
+    for (const leaveTab of [() => page.click("#send-tab"), () => setTabHidden(page, true).then(() => setTabHidden(page, false))]) {
+      await revealWords(page);
+      await leaveTab();
+      assert.equal(await page.locator("#words li").count(), 0);
+    }
+    await page.click("#replace");
+    for (const leaveTab of [() => setTabHidden(page, true), () => page.click("#restore-back")]) {
+      await page.fill("#restore-phrase", other.phrase);
+      await leaveTab();
+      assert.equal(await page.inputValue("#restore-phrase"), "");
+    }
+  }, (page) => page.goto(pageUrl).then(() => page.click("#create")));
 
   testWithLatency("a key without a phrase that an earlier version of the page has replaced can be opened", async (page) => {
     const address = await readAddress(page);

@@ -10,6 +10,7 @@ import (
 	"syscall/js"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/sdk/appwallet"
 	"github.com/nalora/nalora/internal/sdk/jsbridge"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
@@ -45,7 +46,7 @@ func (h host) LoadCheckpoint(network protocol.NetworkID, shard protocol.ShardID)
 		return nil, err
 	}
 	checkpoint := &lightclient.Checkpoint{}
-	return checkpoint, decodeBase64(stored.String(), checkpoint)
+	return checkpoint, appwallet.DecodeBase64(stored.String(), checkpoint)
 }
 
 func (h host) SaveCheckpoint(checkpoint *lightclient.Checkpoint) error {
@@ -84,7 +85,8 @@ func buildSigningKey(network protocol.NetworkID, address protocol.Address) strin
 
 func (h host) LoadSigningState(network protocol.NetworkID, address protocol.Address) *client.SigningState {
 	stored, err := h.callFunction("loadItem", buildSigningKey(network, address))
-	if state := new(client.SigningState); err == nil && !stored.IsNull() && decodeBase64(stored.String(), state) == nil {
+	state := new(client.SigningState)
+	if err == nil && !stored.IsNull() && appwallet.DecodeBase64(stored.String(), state) == nil {
 		return state
 	}
 	return nil
@@ -100,7 +102,8 @@ func buildGatewayListKey(network protocol.NetworkID) string {
 
 func (h host) LoadGatewayList(network protocol.NetworkID) *protocol.GatewayList {
 	stored, err := h.callFunction("loadItem", buildGatewayListKey(network))
-	if list := new(protocol.GatewayList); err == nil && !stored.IsNull() && decodeBase64(stored.String(), list) == nil {
+	list := new(protocol.GatewayList)
+	if err == nil && !stored.IsNull() && appwallet.DecodeBase64(stored.String(), list) == nil {
 		return list
 	}
 	return nil
@@ -118,12 +121,4 @@ func (h host) Sign(ctx context.Context, message []byte) (signed protocol.Signatu
 		err = codec.Decode(jsbridge.CopyFromArray(array), &signed)
 	}
 	return signed, err
-}
-
-func decodeBase64(text string, value codec.Value) error {
-	data, err := base64.StdEncoding.DecodeString(text)
-	if err != nil {
-		return err
-	}
-	return codec.Decode(data, value)
 }

@@ -1,51 +1,23 @@
 //go:build js && wasm
 
-// Command wasm exposes package client to JavaScript. web/src/index.ts is its only caller.
+// Command wasm exposes package appwallet to JavaScript. web/src/index.ts is its only caller.
 package main
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"os"
 	"strconv"
 	"syscall/js"
-	"time"
 
-	"github.com/nalora/nalora/api"
-	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/sdk/appwallet"
 	"github.com/nalora/nalora/internal/sdk/jsbridge"
-	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )
-
-// callTimeout bounds each method. It leaves client.Options.QueryTimeout for each shard of a payment.
-const callTimeout = 2 * lightclient.DefaultQueryTimeout
 
 // main passes the Module of web/src/module.ts to the global function that its argument names, and then serves calls.
 func main() {
 	js.Global().Call(os.Args[1], map[string]any{
-		"openWallet": exportFunction(func(arguments []js.Value) (any, error) {
-			opened, err := openWallet(arguments[0].String(), arguments[1])
-			if err != nil {
-				return nil, err
-			}
-			return map[string]any{
-				"address":         opened.account.GetAddress().String(),
-				"getBalance":      exportMethod(opened.getBalance),
-				"hashKey":         js.FuncOf(opened.hashKey),
-				"listEntries":     exportMethod(opened.listEntries),
-				"getTariff":       exportMethod(opened.getTariff),
-				"generateKey":     exportMethod(opened.generateKey),
-				"validatePayment": exportMethod(opened.validatePayment),
-				"pay":             exportMethod(opened.pay),
-				"lookUpKey":       exportMethod(opened.lookUpKey),
-				"cancelKey":       exportMethod(opened.cancelKey),
-				"signPayment":     exportMethod(opened.signPayment),
-				"submitPayment":   exportMethod(opened.submitPayment),
-				"close":           exportMethod(opened.close),
-			}, nil
-		}),
+		"openWallet": exportFunction(openWallet),
 		"formatAmount": js.FuncOf(func(_ js.Value, arguments []js.Value) any {
 			amount, _ := strconv.ParseUint(arguments[0].String(), 10, 64) // The caller has checked the range.
 			return protocol.Currency{Code: arguments[1].String(), Decimals: uint8(arguments[2].Int())}.FormatAmount(amount)
@@ -54,17 +26,78 @@ func main() {
 	select {}
 }
 
-// exportMethod returns a JavaScript function from a request in JSON to a response that js.ValueOf accepts. Its second
-// parameter is a callback.
-func exportMethod[Request any](method func(ctx context.Context, request Request, notify func()) (any, error)) js.Func {
+// openWallet takes the options as JSON and a Host, and returns a WalletHandle.
+func openWallet(arguments []js.Value) (any, error) {
+	var options struct {
+		Config    appwallet.Config   `json:"config"`
+		PublicKey protocol.PublicKey `json:"publicKey"`
+	}
+	if err := jsbridge.DecodeJSON(arguments[0].String(), &options); err != nil {
+		return nil, appwallet.WrapInvalidInput(err)
+	}
+	services := host{functions: arguments[1], publicKey: options.PublicKey}
+	wallet, err := appwallet.Open(options.Config, services, services)
+	if err != nil {
+		return nil, err
+	}
+	return map[string]any{
+		"address": wallet.GetAddress().String(),
+		"hashKey": js.FuncOf(func(_ js.Value, arguments []js.Value) any {
+			if hash, err := wallet.HashKey(arguments[0].String()); err == nil {
+				return hash
+			}
+			return js.Undefined()
+		}),
+		"getBalance":      exportGetter(wallet.GetBalance),
+		"getTariff":       exportGetter(wallet.GetTariff),
+		"generateKey":     exportGetter(wallet.GenerateKey),
+		"listEntries":     exportMethod(wallet.ListEntries),
+		"checkRecipient":  exportMethod(wallet.CheckRecipient),
+		"lookUpKey":       exportMethod(wallet.LookUpKey),
+		"cancelKey":       exportMethod(wallet.CancelKey),
+		"signPayment":     exportMethod(wallet.SignPayment),
+		"createRequest":   exportMethod(wallet.CreateRequest),
+		"getRequestState": exportMethod(wallet.GetRequestState),
+		"getRefundTotals": exportMethod(wallet.GetRefundTotals),
+		"pay":             exportPayment(wallet.Pay),
+		"submitPayment":   exportPayment(wallet.SubmitPayment),
+		"payRequest":      exportPayment(wallet.PayRequest),
+		"refund":          exportPayment(wallet.Refund),
+		"parseRequest": exportMethod(func(_ context.Context, link string) (*appwallet.PaymentRequest, error) {
+			return wallet.ParseRequest(link)
+		}),
+		"validatePayment": exportMethod(func(_ context.Context, payment appwallet.Payment) (bool, error) {
+			return true, wallet.ValidatePayment(payment)
+		}),
+		"close": exportGetter(func(context.Context) (bool, error) {
+			wallet.Close()
+			return true, nil
+		}),
+	}, nil
+}
+
+func exportGetter[Response any](method func(context.Context) (Response, error)) js.Func {
+	return exportMethod(func(ctx context.Context, _ struct{}) (Response, error) { return method(ctx) })
+}
+
+func exportMethod[Request, Response any](method func(context.Context, Request) (Response, error)) js.Func {
+	return exportPayment(func(ctx context.Context, request Request, _ func()) (Response, error) { return method(ctx, request) })
+}
+
+// exportPayment returns a JavaScript function from a request in JSON to a response as plain values. Its second parameter is a callback.
+func exportPayment[Request, Response any](method func(ctx context.Context, request Request, notify func()) (Response, error)) js.Func {
 	return exportFunction(func(arguments []js.Value) (any, error) {
 		var request Request
 		if err := jsbridge.DecodeJSON(arguments[0].String(), &request); err != nil {
-			return nil, fmt.Errorf("%w: %w", errInvalidInput, err)
+			return nil, appwallet.WrapInvalidInput(err)
 		}
-		ctx, cancel := context.WithTimeoutCause(context.Background(), callTimeout, errTimeout)
+		ctx, cancel := appwallet.StartCall()
 		defer cancel()
-		return method(ctx, request, func() { arguments[1].Invoke() })
+		response, err := method(ctx, request, func() { arguments[1].Invoke() })
+		if err != nil {
+			return nil, err
+		}
+		return jsbridge.ConvertResponse(response), nil
 	})
 }
 
@@ -74,7 +107,7 @@ func exportFunction(function func(arguments []js.Value) (any, error)) js.Func {
 		executor := js.FuncOf(func(_ js.Value, settle []js.Value) any {
 			go func() {
 				if value, err := function(arguments); err != nil {
-					settle[1].Invoke(map[string]any{"code": classifyError(err), "message": err.Error()})
+					settle[1].Invoke(map[string]any{"code": appwallet.ClassifyError(err), "message": err.Error()})
 				} else {
 					settle[0].Invoke(value)
 				}
@@ -84,26 +117,4 @@ func exportFunction(function func(arguments []js.Value) (any, error)) js.Func {
 		defer executor.Release()
 		return js.Global().Get("Promise").New(executor)
 	})
-}
-
-var (
-	errInvalidInput = errors.New("invalid input")
-	errTimeout      = fmt.Errorf("no final response within %d s", callTimeout/time.Second)
-)
-
-// classifyError returns an ErrorCode of web/src/types.ts.
-func classifyError(err error) string {
-	refusal, isRefusal := errors.AsType[*client.RefusalError](err)
-	_, isClockWrong := errors.AsType[*client.ClockError](err)
-	switch _, isHalted := errors.AsType[*lightclient.ConflictError](err); {
-	case isHalted:
-		return "conflict"
-	case errors.Is(err, errInvalidInput), errors.Is(err, protocol.ErrInvalidPaymentKey):
-		return "invalid_input"
-	case errors.Is(err, lightclient.ErrUnconfirmed):
-		return "unconfirmed"
-	case isRefusal && refusal.Code == api.RefusalCode_REFUSAL_CODE_INVALID_TOKEN && !isClockWrong:
-		return "key_refused"
-	}
-	return "unavailable"
 }

@@ -1,6 +1,4 @@
-//go:build js && wasm
-
-package main
+package appwallet
 
 import (
 	"context"
@@ -11,10 +9,11 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
-// paymentRequest is Payment of web/src/types.ts.
-type paymentRequest struct {
+// Payment is that of web/src/types.ts.
+type Payment struct {
 	Key        *string          `json:"key"`
 	Recipient  protocol.Address `json:"recipient"`
 	Amount     uint64           `json:"amount,string"`
@@ -26,44 +25,52 @@ type paymentRequest struct {
 // statusExpired is the Status "expired" of web/src/types.ts.
 const statusExpired client.Status = "expired"
 
-// signedPayment is SignedPayment of web/src/types.ts. One that version 1 signed has a nonce instead of a key.
-type signedPayment struct {
+// SignedPayment is that of web/src/types.ts. One that version 1 signed has a nonce instead of a key.
+type SignedPayment struct {
+	ID          string `json:"id"`
 	Transaction string `json:"transaction"`
 	Key         string `json:"key"`
 }
 
-// convertResult returns a PaymentResult of web/src/types.ts, which is a KeyResult if result has a key.
-func convertResult(result client.Result) map[string]any {
-	converted := map[string]any{"id": "", "status": string(result.Status), "isFinal": result.Status.IsFinal(), "fee": "0"}
-	if result.Key != "" {
-		converted["key"] = result.Key
-	}
+// Result is PaymentResult of web/src/types.ts, and a KeyResult if it has a Key.
+type Result struct {
+	ID          string `json:"id"`
+	Key         string `json:"key,omitzero"`
+	Status      string `json:"status"`
+	IsFinal     bool   `json:"isFinal"`
+	Fee         int64  `json:"fee,string"`
+	Reason      string `json:"reason,omitzero"`
+	RefusalCode string `json:"refusalCode,omitzero"`
+}
+
+func convertResult(result client.Result) *Result {
+	converted := &Result{Key: result.Key, Status: string(result.Status), IsFinal: result.Status.IsFinal()}
 	if result.ID != (protocol.Hash{}) {
-		converted["id"] = result.ID.String()
+		converted.ID = result.ID.String()
 	}
 	// Any other receipt is that of another payment, which used the key or nonce.
 	if receipt := result.Receipt; receipt != nil && (receipt.TransactionID == result.ID || receipt.Kind == protocol.ReceiptCancelled) {
-		converted["fee"] = fmt.Sprint(receipt.Fee)
+		converted.Fee = int64(receipt.Fee)
 	}
 	if result.Status == client.StatusRejected {
-		converted["reason"] = result.Receipt.Reason.String()
+		converted.Reason = result.Receipt.Reason.String()
 	} else if result.Err != nil {
-		converted["reason"] = result.Err.Error()
+		converted.Reason = result.Err.Error()
 	}
 	if refusal, isRefusal := errors.AsType[*client.RefusalError](result.Err); isRefusal {
-		converted["refusalCode"] = refusal.GetCodeName()
+		converted.RefusalCode = refusal.GetCodeName()
 	}
 	return converted
 }
 
 // convertPayment validates request without I/O.
-func (w *wallet) convertPayment(request paymentRequest) (payment client.Payment, err error) {
+func (w *Wallet) convertPayment(request Payment) (payment client.Payment, err error) {
 	payment = client.Payment{
 		Recipient: request.Recipient, Amount: request.Amount, Reference: []byte(request.Reference),
 		MaxFee: request.MaxFee, ValidUntil: request.ValidUntil,
 	}
 	if err := w.account.ValidatePayment(payment); err != nil {
-		return payment, fmt.Errorf("%w: %w", errInvalidInput, err)
+		return payment, WrapInvalidInput(err)
 	}
 	if request.Key != nil {
 		payment.Key = *request.Key
@@ -72,13 +79,31 @@ func (w *wallet) convertPayment(request paymentRequest) (payment client.Payment,
 	return payment, err
 }
 
-func (w *wallet) validatePayment(_ context.Context, request paymentRequest, _ func()) (any, error) {
+// ValidatePayment performs no I/O.
+func (w *Wallet) ValidatePayment(request Payment) error {
 	_, err := w.convertPayment(request)
-	return nil, err
+	return err
+}
+
+// recipientStatusNames are the values of RecipientStatus in web/src/types.ts.
+var recipientStatusNames = map[client.RecipientStatus]string{
+	client.RecipientReady: "ready", client.RecipientMissing: "missing",
+	client.RecipientStalled: "stalled", client.RecipientUnchecked: "unchecked",
+}
+
+// CheckRecipient is client.Client.CheckRecipients for one address.
+func (w *Wallet) CheckRecipient(ctx context.Context, recipient protocol.Address) (string, error) {
+	statuses, err := w.client.CheckRecipients(ctx, []protocol.Address{recipient})
+	if errors.Is(err, protocol.ErrUnknownShard) {
+		return "", WrapInvalidInput(err)
+	} else if err != nil {
+		return "", err
+	}
+	return recipientStatusNames[statuses[0]], nil
 }
 
 // preparePayment validates request. A payment without a key is new, so it is refused if the balance does not cover it.
-func (w *wallet) preparePayment(ctx context.Context, request paymentRequest) (client.Payment, error) {
+func (w *Wallet) preparePayment(ctx context.Context, request Payment) (client.Payment, error) {
 	payment, err := w.convertPayment(request)
 	if err != nil || request.Key != nil {
 		return payment, err
@@ -94,22 +119,23 @@ func (w *wallet) preparePayment(ctx context.Context, request paymentRequest) (cl
 	formatAmount := tariff.Currency.FormatAmount
 	if payment.MaxFee != nil && *payment.MaxFee < tariff.Fee {
 		return payment, fmt.Errorf("%w: the fee of %s exceeds maxFee, %s",
-			errInvalidInput, formatAmount(tariff.Fee), formatAmount(*payment.MaxFee))
+			ErrInvalidInput, formatAmount(tariff.Fee), formatAmount(*payment.MaxFee))
 	}
 	if balance.Account.Balance < payment.Amount+tariff.Fee {
 		return payment, fmt.Errorf("%w: %s plus the fee of %s exceeds the balance of %s",
-			errInvalidInput, formatAmount(payment.Amount), formatAmount(tariff.Fee), formatAmount(balance.Account.Balance))
+			ErrInvalidInput, formatAmount(payment.Amount), formatAmount(tariff.Fee), formatAmount(balance.Account.Balance))
 	}
 	payment.Key, err = w.account.GenerateKey(ctx)
 	return payment, err
 }
 
-func (w *wallet) generateKey(ctx context.Context, _ struct{}, _ func()) (any, error) {
+// GenerateKey is client.Account.GenerateKey.
+func (w *Wallet) GenerateKey(ctx context.Context) (string, error) {
 	return w.account.GenerateKey(ctx)
 }
 
-// pay fails only before anything is sent. Later errors are the reason of a result, which holds the key.
-func (w *wallet) pay(ctx context.Context, request paymentRequest, notifyDebited func()) (any, error) {
+// Pay fails only before anything is sent. Later errors are the reason of a result, which holds the key.
+func (w *Wallet) Pay(ctx context.Context, request Payment, notifyDebited func()) (*Result, error) {
 	ctx = w.account.StartCall(ctx)
 	payment, err := w.preparePayment(ctx, request)
 	if err != nil {
@@ -125,7 +151,7 @@ func (w *wallet) pay(ctx context.Context, request paymentRequest, notifyDebited 
 }
 
 // isUnused reports whether the key or nonce of payment is proved to be unused, at or above every block that the wallet has verified.
-func (w *wallet) isUnused(ctx context.Context, payment client.Payment) bool {
+func (w *Wallet) isUnused(ctx context.Context, payment client.Payment) bool {
 	if payment.Key == "" {
 		balance, _, err := w.readBalance(ctx)
 		return err == nil && balance.Account.Nonces.IsUnused(payment.Nonce)
@@ -135,12 +161,13 @@ func (w *wallet) isUnused(ctx context.Context, payment client.Payment) bool {
 }
 
 // hasPassed reports whether a verified block of the account's shard is later than validUntil. The local clock decides nothing.
-func (w *wallet) hasPassed(ctx context.Context, validUntil protocol.Timestamp) bool {
+func (w *Wallet) hasPassed(ctx context.Context, validUntil protocol.Timestamp) bool {
 	balance, _, err := w.readBalance(ctx)
 	return err == nil && balance.Header.Time > validUntil
 }
 
-func (w *wallet) lookUpKey(ctx context.Context, key string, _ func()) (any, error) {
+// LookUpKey returns the status unknown if no gateway has a receipt.
+func (w *Wallet) LookUpKey(ctx context.Context, key string) (*Result, error) {
 	result, err := w.account.LookUpKey(ctx, key)
 	if errors.Is(err, client.ErrNotFound) {
 		err = nil
@@ -148,7 +175,8 @@ func (w *wallet) lookUpKey(ctx context.Context, key string, _ func()) (any, erro
 	return convertResult(result), err
 }
 
-func (w *wallet) cancelKey(ctx context.Context, key string, _ func()) (any, error) {
+// CancelKey fails only for an invalid key.
+func (w *Wallet) CancelKey(ctx context.Context, key string) (*Result, error) {
 	if _, err := protocol.HashPaymentKey(w.account.GetAddress(), key); err != nil {
 		return nil, err
 	}
@@ -156,7 +184,8 @@ func (w *wallet) cancelKey(ctx context.Context, key string, _ func()) (any, erro
 	return convertResult(result), nil
 }
 
-func (w *wallet) signPayment(ctx context.Context, request paymentRequest, _ func()) (any, error) {
+// SignPayment sends nothing.
+func (w *Wallet) SignPayment(ctx context.Context, request Payment) (*SignedPayment, error) {
 	ctx = w.account.StartCall(ctx)
 	payment, err := w.preparePayment(ctx, request)
 	if err != nil {
@@ -166,15 +195,16 @@ func (w *wallet) signPayment(ctx context.Context, request paymentRequest, _ func
 	if err != nil {
 		return nil, err
 	}
-	return map[string]any{
-		"id": transaction.ID.String(), "transaction": base64.StdEncoding.EncodeToString(transaction.Bytes()), "key": payment.Key,
+	return &SignedPayment{
+		ID: transaction.ID.String(), Transaction: base64.StdEncoding.EncodeToString(transaction.Bytes()), Key: payment.Key,
 	}, nil
 }
 
-func (w *wallet) submitPayment(ctx context.Context, payment signedPayment, notifyDebited func()) (any, error) {
+// SubmitPayment cancels a payment of this account that has expired.
+func (w *Wallet) SubmitPayment(ctx context.Context, payment SignedPayment, notifyDebited func()) (*Result, error) {
 	transaction := &protocol.Transaction{}
-	if err := decodeBase64(payment.Transaction, transaction); err != nil {
-		return nil, fmt.Errorf("%w: %w", errInvalidInput, err)
+	if err := DecodeBase64(payment.Transaction, transaction); err != nil {
+		return nil, WrapInvalidInput(err)
 	}
 	submission := client.Submission{Transaction: transaction, OnDebited: func(client.Result) { notifyDebited() }}
 	result, _ := w.client.Execute(ctx, submission)
@@ -201,7 +231,7 @@ func (w *wallet) submitPayment(ctx context.Context, payment signedPayment, notif
 // resolveRefusal uses up the key or nonce of a refused transaction of this account, so that it gets a final result. It
 // signs the payment again until its expiry, which renews a stale point, and cancels it from then on. Both keep its fee
 // limit, and the status is statusExpired if the cancellation is refused.
-func (w *wallet) resolveRefusal(ctx context.Context, transaction *protocol.Transaction, key string) (result client.Result) {
+func (w *Wallet) resolveRefusal(ctx context.Context, transaction *protocol.Transaction, key string) (result client.Result) {
 	hashedKey, _ := protocol.HashPaymentKey(transaction.Sender, key) // It is zero without a key.
 	payment := client.Payment{
 		Recipient: transaction.Recipient, Amount: transaction.Amount, Reference: transaction.Payload,
@@ -223,4 +253,13 @@ func (w *wallet) resolveRefusal(ctx context.Context, transaction *protocol.Trans
 		result, _ = w.account.Pay(ctx, payment)
 	}
 	return result
+}
+
+// DecodeBase64 decodes the canonical encoding in text.
+func DecodeBase64(text string, value codec.Value) error {
+	data, err := base64.StdEncoding.DecodeString(text)
+	if err != nil {
+		return err
+	}
+	return codec.Decode(data, value)
 }
