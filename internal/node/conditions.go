@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -21,7 +22,9 @@ const (
 
 // listChainConditions returns the conditions that validators and gateways share.
 func listChainConditions(now time.Time, observed *chain.Chain) (conditions []health.Condition) {
-	if err := observed.Err(); err != nil {
+	if err := observed.Err(); errors.Is(err, chain.ErrForgery) {
+		conditions = append(conditions, health.CodeForgery.NewCondition("%v", err))
+	} else if err != nil {
 		conditions = append(conditions, health.CodeWriteFailed.NewCondition("%v", err))
 	}
 	if !observed.IsHistoryComplete() {

@@ -38,7 +38,7 @@ func (c *Chain) startRelease(now time.Time) {
 	}
 	stored := c.manifest.Load()
 	boundary := retentionBoundary{height: min(c.config.Archive.GetReleasedHeight(), stored.restart.Header.Height+1)}
-	if boundary.height <= stored.FirstHeight {
+	if boundary.height = c.signatures.limitDeletion(boundary.height); boundary.height <= stored.FirstHeight {
 		return
 	}
 	c.runTask(&c.maintenance.release, "find the oldest block to keep", func() error {

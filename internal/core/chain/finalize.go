@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -12,23 +13,37 @@ import (
 )
 
 // Finalize commits the block that certificate names, and its ancestors. The caller has verified the
-// certificate. Finalize does nothing if the tip's certificate is for the same or a later view.
+// certificate. Finalize does nothing if the tip's certificate is for the same or a later view. While a finalization is deferred,
+// or a block of ImportCertified must wait for a checkpoint, it is DeferFinalization.
 func (c *Chain) Finalize(now time.Time, certificate *protocol.Certificate) error {
+	pending := c.pending[certificate.Vote.HeaderHash]
+	if c.GetDeferredTip() != nil || (pending != nil && pending.isUnchecked && c.checkPinnedRecords() != nil) {
+		return c.DeferFinalization(now, certificate)
+	}
+	return c.finalizeNow(now, certificate)
+}
+
+// checkFinalization reports whether certificate is later than newest, which may be nil, and why it must not be applied.
+func (c *Chain) checkFinalization(certificate *protocol.Certificate, newest *protocol.CertifiedHeader) (isNew bool, _ error) {
 	vote := &certificate.Vote
 	if vote.Kind != protocol.VoteFinalize {
-		return fmt.Errorf("%w: vote kind %d is not a finalization", protocol.ErrInvalidCertificate, vote.Kind)
+		return false, fmt.Errorf("%w: vote kind %d is not a finalization", protocol.ErrInvalidCertificate, vote.Kind)
 	}
-	if tip := c.Tip(); tip != nil {
-		newest := &tip.Certificate.Vote
+	if newest != nil {
 		// A closing block can be finalized in several views.
-		if vote.HeaderHash == newest.HeaderHash || vote.Epoch < newest.Epoch || (vote.Epoch == newest.Epoch && vote.View <= newest.View) {
-			return nil
+		applied := &newest.Certificate.Vote
+		if vote.HeaderHash == applied.HeaderHash || !isAbove(certificate, applied.Epoch, applied.View) {
+			return false, nil
 		}
 	}
-	if err := c.checkNotAbandoned(certificate); err != nil {
+	return true, cmp.Or(c.checkNoForgery(), c.checkNotAbandoned(certificate))
+}
+
+func (c *Chain) finalizeNow(now time.Time, certificate *protocol.Certificate) error {
+	if isNew, err := c.checkFinalization(certificate, c.Tip()); !isNew || err != nil {
 		return err
 	}
-	path, err := c.executePath(vote.HeaderHash, c.state.Replay)
+	path, err := c.executePath(certificate.Vote.HeaderHash, c.state.Replay)
 	if err != nil {
 		return err
 	}
@@ -97,6 +112,9 @@ func (c *Chain) commitPath(path []*pendingBlock, certificate *protocol.Certifica
 	}
 	for index, result := range results {
 		c.state.Commit()
+		if path[index].isUnchecked {
+			c.signatures.addHeight(path[index].header.Height)
+		}
 		if position := path[index].position; position != backfilledPosition {
 			c.finalPosition = position
 		}

@@ -6,6 +6,7 @@ import (
 	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/core/chain/checkpoint"
 	"github.com/nalora/nalora/internal/core/chain/outbox"
+	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec/codectest"
 )
@@ -26,5 +27,6 @@ func FuzzManifest(f *testing.F) {
 			Inventory: blockstore.Inventory{Gaps: []blockstore.Gap{{NextHash: 1, NextBlock: 2, End: 3}}},
 		},
 		&manifest{replays: []replay{{end: 4}, {base: checkpoint.Checkpoint{ID: 2}, end: 9}}},
+		&manifest{unchecked: store.RangeSet{}.AddRange(3, 5), forgedHeight: 4},
 		&manifest{replayBases: []checkpoint.Checkpoint{{ID: 3}}})
 }

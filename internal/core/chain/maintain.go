@@ -55,7 +55,7 @@ func (c *Chain) releaseID(id uint64) { delete(c.maintenance.reservations, id) }
 func (c *Chain) Tick(now time.Time) time.Time {
 	c.Maintain(now)
 	deadline := now.Add(flushInterval)
-	for _, paced := range [...]*task{&c.maintenance.checkpoint, &c.scrubber.task} {
+	for _, paced := range [...]*task{&c.maintenance.checkpoint, &c.scrubber.task, &c.signatures.task} {
 		if paced.nextAt.After(now) {
 			deadline = peer.PickEarliest(deadline, paced.nextAt)
 		}
@@ -79,6 +79,8 @@ func (c *Chain) Maintain(now time.Time) {
 		})
 	}
 	c.resumeReplay(now)
+	c.advanceDeferred(now)
+	c.startSignatureCheck(now)
 	c.startRecompute(now)
 	c.startReclaim(now)
 	c.startScrub(now)

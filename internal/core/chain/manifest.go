@@ -26,6 +26,9 @@ type manifest struct {
 	replays     []replay
 	// replayBases are old checkpoints, in ascending order, that bound the work of RequestReplay.
 	replayBases []checkpoint.Checkpoint
+	// unchecked holds the heights of the blocks whose signatures are not verified. The block log names those after restart.
+	unchecked    store.RangeSet
+	forgedHeight uint64 // Of a block with an invalid signature, or 0.
 
 	// The rest is not stored.
 	revision uint64
@@ -56,12 +59,14 @@ type garbage struct {
 
 func (m *manifest) Code(c *codec.Codec) {
 	// Version 1 holds one replay, whose end is zero if there is none. Version 2 appends the others, and replayBases.
+	// Version 3 appends unchecked and forgedHeight.
 	var first replay
 	others := m.replays[min(1, len(m.replays)):]
 	if len(m.replays) > 0 {
 		first = m.replays[0]
 	}
-	isExtended := c.ExtensibleTag(tagManifest, len(others)+len(m.replayBases) > 0)
+	needsVersion3 := func() bool { return len(m.unchecked) > 0 || m.forgedHeight != 0 }
+	extensionCount := c.VersionedTag(tagManifest, len(others)+len(m.replayBases) > 0, needsVersion3())
 	m.genesisHeader.Code(c)
 	m.restart.Code(c)
 	codec.Optional(c, &m.restart.certificate, (*protocol.Certificate).Code)
@@ -74,13 +79,20 @@ func (m *manifest) Code(c *codec.Codec) {
 		c.Varint(field)
 	}
 	codec.List(c, &m.Gaps, blockstore.MaxGaps, (*blockstore.Gap).Code)
-	if isExtended {
+	if extensionCount >= 1 {
 		codec.List(c, &others, blockstore.MaxGaps, func(owed *replay, c *codec.Codec) {
 			owed.base.Code(c)
 			c.Varint(&owed.end)
 		})
-		if codec.List(c, &m.replayBases, blockstore.MaxGaps, (*checkpoint.Checkpoint).Code); len(others)+len(m.replayBases) == 0 {
+		if codec.List(c, &m.replayBases, blockstore.MaxGaps, (*checkpoint.Checkpoint).Code); extensionCount == 1 &&
+			len(others)+len(m.replayBases) == 0 {
 			c.Failf("a manifest of version 2 uses none of its fields")
+		}
+	}
+	if extensionCount >= 2 {
+		m.unchecked.Code(c)
+		if c.Varint(&m.forgedHeight); !needsVersion3() {
+			c.Failf("a manifest of version 3 uses none of its fields")
 		}
 	}
 	if c.IsDecoding() && (first != replay{} || len(others) > 0) {
@@ -106,6 +118,7 @@ func (c *Chain) updateManifest(shouldSave bool, modify func(*manifest)) {
 	next := *c.manifest.Load()
 	next.revision++
 	next.Gaps, next.replays, next.replayBases = slices.Clone(next.Gaps), slices.Clone(next.replays), slices.Clone(next.replayBases)
+	next.unchecked = c.signatures.heights
 	modify(&next)
 	next.Gaps = slices.DeleteFunc(next.Gaps, func(gap blockstore.Gap) bool { return min(gap.NextHash, gap.NextBlock) >= gap.End })
 	next.ends = c.store.GetLogEnds()

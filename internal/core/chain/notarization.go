@@ -15,6 +15,8 @@ type notarizationState struct {
 	position store.Position        // Of the record of highest.
 	// marker is the position of the newest record without a certificate, or nil.
 	marker *store.Position
+	// isNextUnchecked is set while Open has just read a blockstore.UncheckedRecord.
+	isNextUnchecked bool
 }
 
 // isAbove reports whether certificate, which may be nil, is of a later view than view in epoch.

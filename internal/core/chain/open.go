@@ -117,6 +117,7 @@ func (c *Chain) recoverChain() error {
 		return err
 	}
 	c.publishManifest(stored)
+	c.signatures.setHeights(stored.unchecked)
 	c.installState(state, &stored.restart)
 	c.resetCheckpoints(&stored.restart, snapshotBytes)
 

@@ -46,20 +46,34 @@ func (c *Chain) replayLogs(position store.Position) error {
 
 // recoverRecord repeats the effect of one record of the block log.
 func (c *Chain) recoverRecord(position store.Position, record []byte) error {
-	if blockstore.IsCommitRecord(record) {
+	isUnchecked := c.notarizations.isNextUnchecked
+	switch c.notarizations.isNextUnchecked = blockstore.IsUncheckedRecord(record); {
+	case c.notarizations.isNextUnchecked:
+		c.notarizations.marker = &position
+		return codec.Decode(record, new(blockstore.UncheckedRecord))
+	case blockstore.IsCommitRecord(record):
 		return c.recoverCommit(position, record)
-	}
-	if blockstore.IsNotarizationRecord(record) {
+	case blockstore.IsNotarizationRecord(record):
 		return c.recoverNotarization(position, record)
+	case blockstore.IsDeferredRecord(record):
+		return c.recoverDeferred(position, record)
 	}
-	block := new(protocol.Block)
-	if err := codec.Decode(record, block); err != nil {
+	var header headerPrefix
+	var block *protocol.Block
+	err := codec.Decode(record, &header)
+	isKept := header.Height > c.state.Committed().Header.Height && (len(c.unlinked.commits) == 0 || len(c.pending) < maxUnlinkedBlocks)
+	if err == nil && isKept && len(c.pending) < maxResidentBlocks {
+		block = new(protocol.Block)
+		err = codec.Decode(record, block)
+	}
+	if err != nil {
 		return fmt.Errorf("read the block at position %d: %w", position, err)
+	} else if isKept {
+		hash := protocol.HashValue(&header.Header)
+		isUnchecked = isUnchecked || (c.pending[hash] != nil && c.pending[hash].isUnchecked) // Finalize has appended it again.
+		c.addPending(&pendingBlock{hash: hash, header: header.Header, position: position, block: block, isUnchecked: isUnchecked})
 	}
-	if block.Header.Height > c.state.Committed().Header.Height && (len(c.unlinked.commits) == 0 || len(c.pending) < maxUnlinkedBlocks) {
-		c.addPending(protocol.HashValue(&block.Header), block, position)
-	}
-	return c.checkOrigin(&block.Header)
+	return c.checkOrigin(&header.Header)
 }
 
 func (c *Chain) recoverCommit(position store.Position, encoded []byte) error {

@@ -139,7 +139,7 @@ func TestNewerFormatVersionIsRefusedAndNotDiscarded(t *testing.T) {
 		raiseVersions(t, config.FS, chaintest.Directory+"/current/"+directory, tag)
 		paths := storetest.ListFiles(t, config.FS, chaintest.Directory+"/current")
 		_, err := chain.Open(config)
-		require.ErrorContains(t, err, "format "+tag+" has unsupported version 3")
+		require.ErrorContains(t, err, "format "+tag+" has unsupported version 9")
 		require.Equal(t, paths, storetest.ListFiles(t, config.FS, chaintest.Directory+"/current"))
 	}
 }
@@ -153,7 +153,7 @@ func (r rawRecord) Code(c *codec.Codec) { c.Fixed(r) }
 func raiseVersions(t *testing.T, fileSystem vfs.FS, directory, tag string) {
 	records := map[store.Position][]byte{}
 	_, err := store.OpenSegments(fileSystem, directory, math.MaxUint64, 0, func(position store.Position, record []byte) error {
-		records[position] = regexp.MustCompile(tag+"[\x01\x02]").ReplaceAll(record, []byte(tag+"\x03"))
+		records[position] = regexp.MustCompile(tag+"[\x01\x02]").ReplaceAll(record, []byte(tag+"\x09"))
 		return nil
 	})
 	require.NoError(t, err)

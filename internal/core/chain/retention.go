@@ -62,7 +62,7 @@ func (c *Chain) findRetentionBoundary(newest *protocol.Header) (boundary retenti
 		if !errors.Is(readErr, ErrUnavailable) { // A damaged block only moves the boundary down.
 			err = readErr
 		}
-		if readErr != nil || !c.isExpired(&record.Header, newest) {
+		if readErr != nil || !c.isExpired(&record.Header, newest) || c.signatures.limitDeletion(height) < height {
 			return true
 		}
 		boundary = retentionBoundary{height: height}

@@ -14,6 +14,8 @@ var (
 var (
 	CodeFork = defineCode("fork", SeverityError, "the shard has two certified histories, so this node has halted",
 		"Keep every disk of the shard as it is, and follow 'A fork' in the recovery guide.")
+	CodeForgery = defineCode("forgery", SeverityError, "a quorum has certified a forged transaction, so this node has halted",
+		"Keep every disk of the shard as it is, run nalora audit on this node, and tell the union.")
 	CodeBlocksMissing = defineCode("blocks_missing", SeverityStall, "a certificate names blocks that no reachable node has supplied",
 		"Start a validator or gateway that stores them. The shard does not continue without them.")
 	CodeVoteLogsLost = defineCode("vote_logs_lost", SeverityStall, "the reachable complete vote logs hold less than 1/3 of the stake",

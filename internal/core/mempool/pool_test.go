@@ -12,7 +12,6 @@ import (
 	"github.com/nalora/nalora/internal/core/peer/peertest"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
-	"github.com/nalora/nalora/protocol/signature"
 )
 
 var (
@@ -141,7 +140,7 @@ func TestFullGatewayDoesNotBlockOthers(t *testing.T) {
 	require.ErrorContains(t, f.Add(startTime, peer.ID{3}, make([]byte, MaxBatchBytes+1)), "the limit is")
 }
 
-func TestListUnverifiedTrustsOnlyVerifiedBatches(t *testing.T) {
+func TestHasUnverifiedTrustsOnlyVerifiedBatches(t *testing.T) {
 	f := newFixture()
 	first := signTransfer(1)
 	skipped := signTransfer(2)
@@ -151,11 +150,14 @@ func TestListUnverifiedTrustsOnlyVerifiedBatches(t *testing.T) {
 		BatchIDs:     []protocol.Hash{f.addBatch(t, 1, 0, first, skipped, last), f.addBatch(t, 2, 0, forged)},
 		Transactions: []*protocol.Transaction{first, last, forged},
 	}
-	items := f.ListUnverified(body)
-	require.Len(t, items, 3)
-	require.Same(t, &f.entries[body.BatchIDs[0]].hints[0], items[0].Hint)
+	valid := &protocol.Body{BatchIDs: body.BatchIDs, Transactions: body.Transactions[:2]}
+	require.True(t, f.HasUnverified(valid))
+	resolved, err := f.ResolveUnverified(startTime, body.BatchIDs)
+	require.NoError(t, err)
+	require.Equal(t, []*protocol.Transaction{first, skipped, last, forged}, resolved)
 	f.verifyAll()
-	require.Equal(t, []signature.Item{forged.NewBatchItem()}, f.ListUnverified(body))
+	require.False(t, f.HasUnverified(valid))
+	require.True(t, f.HasUnverified(body))
 }
 
 // Expiry, consumption and resubmission in any order must leave exactly the batches that the model holds.

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/signature"
 )
 
@@ -168,25 +167,4 @@ func (p *Pool) penalizeSources(now time.Time, offending *entry) {
 			}
 		}
 	}
-}
-
-// ListUnverified returns the signature checks of the transactions of body that are in none of the verified batches that it names.
-// They have the hints of the other batches that the pool holds, so that catching up costs little more than keeping up.
-func (p *Pool) ListUnverified(body *protocol.Body) (items []signature.Item) {
-	remaining := body.Transactions
-	for _, id := range body.BatchIDs {
-		named := p.entries[id]
-		if named == nil {
-			break
-		}
-		remaining = named.dropExecuted(remaining, func(index int) {
-			if named.state != stateValid {
-				items = append(items, named.newBatchItem(index))
-			}
-		})
-	}
-	for _, transaction := range remaining {
-		items = append(items, transaction.NewBatchItem())
-	}
-	return items
 }

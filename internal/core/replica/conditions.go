@@ -2,8 +2,10 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/consensus"
 	"github.com/nalora/nalora/internal/core/health"
 )
@@ -61,7 +63,7 @@ func (r *Replica) ListConditions(now time.Time) (conditions []health.Condition) 
 	// A validator that is catching up has erased the keys of past epochs. With an empty disk, its directory is as old as its chain.
 	case engine.IsKeyMissing && r.syncer.HasReachedTip() && engine.Epoch == r.directory.GetCommittee(r.config.Chain.Shard).Document.Epoch:
 		conditions = append(conditions, health.CodeKeyMissing.NewCondition("%v", engine.Err))
-	case engine.Err != nil && !engine.IsKeyMissing:
+	case engine.Err != nil && !engine.IsKeyMissing && !errors.Is(engine.Err, chain.ErrForgery):
 		conditions = append(conditions, health.CodeWriteFailed.NewCondition("%v", engine.Err))
 	case r.isTipRecent(now) && r.lacksNextKey():
 		conditions = append(conditions, health.CodeNextKeyMissing.GetDefinition())

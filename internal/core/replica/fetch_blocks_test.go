@@ -128,7 +128,7 @@ func TestFetchContinuesBelowAFullListOfOrphans(t *testing.T) {
 	}
 	f := newBlockFetchTest(t, reference)
 	for height := 2 * maxOrphans; height > maxOrphans; height-- {
-		f.orphans = append(f.orphans, orphan{reference.Results[height].Version.Hash, reference.Results[height].Block})
+		f.orphans = append(f.orphans, orphan{hash: reference.Results[height].Version.Hash, block: reference.Results[height].Block})
 	}
 	f.requireBlock(f.now, reference.State.Head().Hash, f.members[0])
 	var request FetchMessage
@@ -152,7 +152,7 @@ func TestFetchContinuesBelowAStoredBlockThatLacksItsParent(t *testing.T) {
 	}
 	f := openBlockFetchTest(t, node.OpenDisk(disk))
 	require.True(t, f.chain.HasPendingBlock(results[2].Version.Hash))
-	f.orphans = []orphan{{results[3].Version.Hash, results[3].Block}}
+	f.orphans = []orphan{{hash: results[3].Version.Hash, block: results[3].Block}}
 	f.importOrphans()
 	f.requireBlock(f.now, results[3].Version.Hash, f.members[0])
 	requests := f.mailbox.TakeAll()

@@ -38,7 +38,7 @@ func (f *fetcher) requestUrgently(now time.Time, hash protocol.Hash, holders []p
 		f.blocks[hash] = state
 	}
 	state.requiredAt = now
-	if !state.isUrgent && !state.isVerifying {
+	if !state.isUrgent {
 		state.isUrgent = true
 		request := &FetchMessage{Kind: FetchBlockRequest, Hash: hash, Height: f.chain.GetCommitted().Header.Height, IsUrgent: true}
 		for _, holder := range holders {
@@ -49,7 +49,7 @@ func (f *fetcher) requestUrgently(now time.Time, hash protocol.Hash, holders []p
 
 // retainBlock keeps the newest finalized blocks. A faulty leader can have a block finalized before a request for it arrives.
 func (f *fetcher) retainBlock(result *ledger.Result) {
-	f.recentBlocks = append(f.recentBlocks, orphan{result.Version.Hash, result.Block})
+	f.recentBlocks = append(f.recentBlocks, orphan{hash: result.Version.Hash, block: result.Block})
 	size := 0
 	for index := len(f.recentBlocks) - 2; index >= 0; index-- {
 		if size += countBlockSize(f.recentBlocks[index].block); size > maxRecentSize || len(f.recentBlocks)-index > maxOrphans {

@@ -142,7 +142,7 @@ func (r *Replica) importMirroredBlock(voted *chain.MirroredBlock) (isDone bool) 
 		return false
 	}
 	block := new(protocol.Block)
-	return codec.Decode(voted.Encoded, block) != nil || r.fetcher.importOrphan(block)
+	return codec.Decode(voted.Encoded, block) != nil || r.fetcher.importOrphan(block, true)
 }
 
 // finalizeMirroredBlocks applies the highest finalization of the current epoch up to lastHeight whose block is stored.

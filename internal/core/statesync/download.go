@@ -69,7 +69,7 @@ func (s *Syncer) recordClaim(source peer.ID, height uint64, dueAt time.Time) {
 	index := d.findClaim(source)
 	if index < 0 {
 		d.claims = append(d.claims, claim{source, height, dueAt})
-	} else if open := &d.claims[index]; open.height <= s.getHeight() || dueAt.Before(open.dueAt) {
+	} else if open := &d.claims[index]; open.height <= s.getFinalHeight() || dueAt.Before(open.dueAt) {
 		*open = claim{source, height, dueAt}
 	}
 }
@@ -77,7 +77,7 @@ func (s *Syncer) recordClaim(source peer.ID, height uint64, dueAt time.Time) {
 // listClaimants returns the sources whose claims are due, and when the next one is.
 func (s *Syncer) listClaimants(now time.Time) (claimants []peer.ID, nextDueAt time.Time) {
 	d := &s.download
-	d.claims = slices.DeleteFunc(d.claims, func(open claim) bool { return open.height <= s.getHeight() })
+	d.claims = slices.DeleteFunc(d.claims, func(open claim) bool { return open.height <= s.getFinalHeight() })
 	for _, open := range d.claims {
 		// After a partition every source has a penalty, so a node without progress ignores none.
 		if d.IsIgnored(now, open.source) && !s.IsStreaming() {
@@ -95,7 +95,7 @@ func (s *Syncer) listClaimants(now time.Time) (claimants []peer.ID, nextDueAt ti
 // tickDownload requests the claimed blocks that have not arrived by other means.
 func (s *Syncer) tickDownload(now time.Time) time.Time {
 	d := &s.download
-	if len(s.importer.queue) > 0 {
+	if len(s.importer.queue) > 0 || !s.canImport() {
 		return time.Time{}
 	}
 	if s.IsStreaming() && now.Sub(s.follower.progressAt) >= max(retry.MaxTimeout, s.link.getTimeout(now)) {
@@ -127,7 +127,7 @@ func (s *Syncer) getLagLimit(now time.Time) uint64 {
 		return math.MaxUint64
 	}
 	limit := s.config.MaxCatchUpBytes
-	if s.download.isEmpty && s.config.ListUnverified != nil {
+	if s.download.isEmpty && s.config.HasUnverified != nil {
 		limit = min(limit, targetRunBytes) // The quorum may be waiting for this validator.
 	}
 	return limit << min(s.snapshot.attemptCount, bits.LeadingZeros64(limit))
@@ -175,7 +175,7 @@ func (s *Syncer) failSource(now time.Time, r *requester, source peer.ID, cause e
 
 func (s *Syncer) finishBlocks(now time.Time, source peer.ID, response Envelope, isApplied bool) {
 	d, f := &s.download, &s.follower
-	if response.Height <= s.getHeight() {
+	if response.Height <= s.getFinalHeight() {
 		d.state = downloadIdle
 		f.hasReachedTip = f.hasReachedTip || !response.IsLagging
 		if f.isEnabled && isApplied && slices.Contains(s.config.ListSources(), source) {

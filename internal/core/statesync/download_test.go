@@ -145,16 +145,19 @@ func TestCatchUpCrossesLongRunWithoutCertificate(t *testing.T) {
 	c.waitForTip(follower, 50*time.Millisecond)
 }
 
-func TestValidatorRefusesFinalizedBlockWithInvalidSignature(t *testing.T) {
+func TestValidatorHaltsAfterAFinalizedBlockWithAnInvalidSignature(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	c.reference.AppendTransactions(c.reference.SignTransfer(c.reference.GetAccount(1), c.reference.GetAccount(2).Address, 1))
 	c.appendBlocks(0)
-	member := c.addNode(Config{ListUnverified: mempool.New(mempool.Config{}).ListUnverified})
+	member := c.addNode(Config{HasUnverified: mempool.New(mempool.Config{}).HasUnverified})
 	c.waitForTip(member, time.Second)
 	c.appendBlocks(1)
 	c.runFor(5 * time.Second)
-	require.EqualValues(t, 1, member.GetHeight())
-	require.Contains(t, member.log.String(), "invalid signature")
+	require.ErrorIs(t, member.Sync(), chain.ErrForgery)
+	require.ErrorContains(t, member.Err(), "at height 2")
+	c.appendBlocks(1)
+	c.runFor(5 * time.Second)
+	require.EqualValues(t, 2, member.GetHeight())
 }
 
 // setClaimedHeight alters the height in a copy of the message's envelope.

@@ -11,7 +11,6 @@ import (
 	"github.com/nalora/nalora/internal/core/peer/peertest"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
-	"github.com/nalora/nalora/protocol/signature"
 )
 
 const falseHeight = 1 << 40
@@ -185,7 +184,7 @@ func TestEmptyValidatorTakesTheSmallerOfASnapshotAndTheBlocks(t *testing.T) {
 			c.reference.AppendTransactions()
 		}
 		c.appendBlocks(0)
-		validator := c.addNode(Config{ListUnverified: func(*protocol.Body) []signature.Item { return nil }})
+		validator := c.addNode(Config{HasUnverified: func(*protocol.Body) bool { return false }})
 		c.waitForTip(validator, time.Second)
 		require.Equal(t, accountCount == 10, len(validator.ListGaps()) > 0, "%d accounts", accountCount)
 	}
@@ -195,7 +194,7 @@ func TestSourceThatUnderstatesItsHeightDoesNotKeepAnEmptyValidatorFromASnapshot(
 	c := newCluster(t, 2, 1)
 	c.appendBlocks(1)
 	c.sources[1].isDown = true
-	validator := c.addNode(Config{ListUnverified: func(*protocol.Body) []signature.Item { return nil }})
+	validator := c.addNode(Config{HasUnverified: func(*protocol.Body) bool { return false }})
 	c.waitForTip(validator, time.Second)
 	for range 2 * targetRunBytes / blockOverheadBytes {
 		c.reference.AppendTransactions()

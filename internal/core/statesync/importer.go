@@ -2,15 +2,14 @@ package statesync
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
-	"github.com/nalora/nalora/protocol/signature"
 )
 
 // Bounds on the runs that wait for verification. A run beyond them is dropped, and pulled later.
@@ -59,12 +58,27 @@ func (r *queuedRun) getLastHeight() uint64 {
 	return r.Last.Certified.Header.Height
 }
 
-func (s *Syncer) getNextHeight() uint64 { return max(s.getHeight(), s.importer.provedHeight) + 1 }
+// getFinalHeight returns the height up to which the blocks are stored with a finalization. They may wait for their execution.
+func (s *Syncer) getFinalHeight() uint64 {
+	if tip := s.chain.GetDeferredTip(); tip != nil {
+		return tip.Header.Height
+	}
+	return s.getHeight()
+}
+
+// canImport reports whether the chain has the committee of the next block, and room for a response.
+func (s *Syncer) canImport() bool {
+	tip := s.chain.GetDeferredTip()
+	return tip == nil || (tip.Header.Epoch == s.chain.GetCommitted().Committee.Document.Epoch && !tip.Header.IsClosing() &&
+		tip.Header.Height-s.getHeight() < chain.MaxStoredBlocks/2)
+}
+
+func (s *Syncer) getNextHeight() uint64 { return max(s.getFinalHeight(), s.importer.provedHeight) + 1 }
 
 // isAdvancedBy reports whether run contains the next block, or the certificate of an imported block that is not committed.
 func (s *Syncer) isAdvancedBy(run *queuedRun) bool {
 	return run.containsHeight(s.getNextHeight()) ||
-		(run.Last.Ancestor == nil && s.getHeight() < run.getLastHeight() && run.getLastHeight() <= s.importer.provedHeight)
+		(run.Last.Ancestor == nil && s.getFinalHeight() < run.getLastHeight() && run.getLastHeight() <= s.importer.provedHeight)
 }
 
 // enqueueRuns decodes body as a runList, and calls last.done exactly once, after all of its runs. last then
@@ -109,7 +123,7 @@ func (s *Syncer) finishRun(now time.Time, err error) {
 
 // verifyRun skips a run that does not advance the chain.
 func (s *Syncer) verifyRun(now time.Time, run *queuedRun) {
-	if !s.isAdvancedBy(run) {
+	if !s.isAdvancedBy(run) || !s.canImport() {
 		s.finishRun(now, nil)
 		return
 	}
@@ -146,37 +160,14 @@ func (s *Syncer) finishVerification(now time.Time, run *queuedRun) {
 	if len(queue) > 1 && queue[1].containsHeight(run.getLastHeight()+1) && !run.Last.Certified.Header.IsClosing() {
 		s.startVerification(queue[1])
 	}
-	s.verifySignatures(now, run, run.verification.blocks)
-}
-
-func (s *Syncer) verifySignatures(now time.Time, run *queuedRun, blocks []*protocol.Block) {
-	var unverified []signature.Item
-	for _, block := range blocks {
-		if s.config.ListUnverified != nil && block.Header.Height >= s.getNextHeight() &&
-			!s.chain.HasPendingBlock(protocol.HashValue(&block.Header)) {
-			unverified = append(unverified, s.config.ListUnverified(&block.Body)...)
-		}
-	}
-	if len(unverified) == 0 {
-		s.finishRun(now, s.applyRun(now, run, blocks))
-		return
-	}
-	var invalidIndexes []int
-	s.config.Executor.Go(func() { invalidIndexes = signature.FindInvalid(unverified) }, func(now time.Time) {
-		if len(invalidIndexes) > 0 {
-			key := protocol.PublicKey(*unverified[invalidIndexes[0]].PublicKey)
-			s.finishRun(now, fmt.Errorf("%w: finalized transaction of key %s", protocol.ErrInvalidSignature, key))
-		} else {
-			s.finishRun(now, s.applyRun(now, run, blocks))
-		}
-	})
+	s.finishRun(now, s.applyRun(now, run, run.verification.blocks))
 }
 
 func (s *Syncer) applyRun(now time.Time, run *queuedRun, blocks []*protocol.Block) error {
 	if run.getLastHeight() <= s.getHeight() {
 		return nil // Consensus has finalized the blocks meanwhile.
 	}
-	if err := s.chain.ImportRun(&run.Run, blocks); err != nil {
+	if err := s.chain.ImportRun(&run.Run, blocks, s.config.HasUnverified); err != nil {
 		return err
 	}
 	run.isApplied = true

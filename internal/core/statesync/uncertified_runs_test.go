@@ -11,7 +11,6 @@ import (
 	"github.com/nalora/nalora/internal/core/peer/peertest"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
-	"github.com/nalora/nalora/protocol/signature"
 )
 
 // buildUncertifiedRun returns every block below the tip of source, with a history proof under that tip.
@@ -33,7 +32,7 @@ func TestSourceThatWithholdsCertificatesDoesNotKeepAFollowerFromCommitting(t *te
 		c.appendBlocks(5)
 		var config Config
 		if isCandidate := seed%2 == 1; isCandidate {
-			config.ListUnverified = func(*protocol.Body) []signature.Item { return nil }
+			config.HasUnverified = func(*protocol.Body) bool { return false }
 		}
 		follower := c.addFollower(config)
 		c.waitForTip(follower, time.Second)

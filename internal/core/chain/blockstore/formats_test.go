@@ -33,3 +33,7 @@ func FuzzRun(f *testing.F) {
 }
 
 func FuzzHashRun(f *testing.F) { codectest.Fuzz(f, &HashRun{Hashes: make([]protocol.Hash, 2)}) }
+
+func FuzzDeferredRecord(f *testing.F) {
+	codectest.Fuzz(f, &DeferredRecord{protocol.CertifiedHeader{Certificate: sampleCertificate}})
+}

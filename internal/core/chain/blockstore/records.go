@@ -26,17 +26,17 @@ func (r *NotarizationRecord) Code(c *codec.Codec) {
 }
 
 // IsNotarizationRecord reports whether record has the tag of a NotarizationRecord.
-func IsNotarizationRecord(record []byte) bool {
-	return bytes.HasPrefix(record, []byte("N"+tagNotarizationRecord.Domain))
-}
+func IsNotarizationRecord(record []byte) bool { return hasDomain(record, tagNotarizationRecord) }
 
 var (
-	tagCommitRecord = codec.Tag{Domain: "FC", Version: 1}
-	tagEpochRecord  = codec.Tag{Domain: "ER", Version: 1}
+	tagCommitRecord    = codec.Tag{Domain: "FC", Version: 1}
+	tagUncheckedRecord = codec.Tag{Domain: "FU", Version: 1}
+	tagDeferredRecord  = codec.Tag{Domain: "FD", Version: 1}
+	tagEpochRecord     = codec.Tag{Domain: "ER", Version: 1}
 )
 
-// CommitRecord follows a block in its log once the block is final. Every other record of a block log
-// is a NotarizationRecord or an encoded protocol.Block.
+// CommitRecord follows a block in its log once the block is final. A record of a block log without one of the
+// tags in this file is an encoded protocol.Block.
 type CommitRecord struct {
 	Header        protocol.Header
 	BlockPosition store.Position
@@ -52,9 +52,7 @@ func (r *CommitRecord) Code(c *codec.Codec) {
 }
 
 // IsCommitRecord reports whether record has the tag of a CommitRecord.
-func IsCommitRecord(record []byte) bool {
-	return bytes.HasPrefix(record, []byte("N"+tagCommitRecord.Domain))
-}
+func IsCommitRecord(record []byte) bool { return hasDomain(record, tagCommitRecord) }
 
 // EpochRecord keeps what a destination needs from an epoch however late it asks.
 type EpochRecord struct {
@@ -103,3 +101,30 @@ func (r RawRecord) Code(c *codec.Codec) { c.Fixed(r) }
 
 // GetEpochRecordTag returns the tag that begins a snapshot's PartEpoch.
 func GetEpochRecordTag() codec.Tag { return tagEpochRecord }
+
+// UncheckedRecord takes the place of the marker of a NotarizationRecord before a block whose transactions' signatures were not verified.
+type UncheckedRecord struct{}
+
+// Code implements codec.Value.
+func (*UncheckedRecord) Code(c *codec.Codec) { c.Tag(tagUncheckedRecord) }
+
+// IsUncheckedRecord reports whether record has the tag of an UncheckedRecord.
+func IsUncheckedRecord(record []byte) bool { return hasDomain(record, tagUncheckedRecord) }
+
+// DeferredRecord is a finalization whose blocks were stored and not yet executed. CommitRecords follow once they are.
+type DeferredRecord struct {
+	protocol.CertifiedHeader
+}
+
+// Code implements codec.Value.
+func (r *DeferredRecord) Code(c *codec.Codec) {
+	c.Tag(tagDeferredRecord)
+	r.CertifiedHeader.Code(c)
+}
+
+// IsDeferredRecord reports whether record has the tag of a DeferredRecord.
+func IsDeferredRecord(record []byte) bool { return hasDomain(record, tagDeferredRecord) }
+
+func hasDomain(record []byte, tag codec.Tag) bool {
+	return bytes.HasPrefix(record, []byte("N"+tag.Domain))
+}

@@ -25,6 +25,13 @@ func (e *Executor) Go(work func(), done func(now time.Time)) {
 // RunAll runs the queued work, and the work that it queues, in order.
 func (e *Executor) RunAll(now time.Time) {
 	for len(e.jobs) > 0 {
+		e.RunNext(now)
+	}
+}
+
+// RunNext runs the oldest queued work, if there is any.
+func (e *Executor) RunNext(now time.Time) {
+	if len(e.jobs) > 0 {
 		job := e.jobs[0]
 		e.jobs = e.jobs[1:]
 		job(now)

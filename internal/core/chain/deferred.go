@@ -1,0 +1,152 @@
+package chain
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nalora/nalora/internal/core/chain/blockstore"
+	"github.com/nalora/nalora/internal/storage/store"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+// A validator that cannot execute in time still stores blocks and their finalizations. The chain executes those in steps, between
+// which the event loop runs.
+
+const (
+	// MaxStoredBlocks bounds the blocks above the tip that ImportCertified and ImportRun accept.
+	MaxStoredBlocks = 1 << 14
+	// A step takes further finalizations while it has fewer blocks and bytes than these.
+	deferredStepBlocks = 32
+	deferredStepBytes  = 1 << 20
+)
+
+// deferredQueue holds the finalizations whose blocks are stored and not executed yet.
+type deferredQueue struct {
+	task
+	headers []*protocol.CertifiedHeader // In order of height.
+}
+
+// GetDeferredTip returns the newest finalization that waits for execution, or nil. Every block up to it is stored.
+func (c *Chain) GetDeferredTip() *protocol.CertifiedHeader {
+	if headers := c.deferred.headers; len(headers) > 0 {
+		return headers[len(headers)-1]
+	}
+	return nil
+}
+
+// IsExecutingDeferred reports whether the running commit is that of a deferred finalization.
+func (c *Chain) IsExecutingDeferred() bool { return c.deferred.isRunning }
+
+// DeferFinalization is Finalize, but it only appends certificate to the block log. The chain executes and commits the blocks later,
+// also after a restart. The finalization of a closing block must precede those of the next epoch.
+func (c *Chain) DeferFinalization(now time.Time, certificate *protocol.Certificate) error {
+	if isNew, err := c.checkFinalization(certificate, cmp.Or(c.GetDeferredTip(), c.Tip())); !isNew || err != nil {
+		return err
+	}
+	certified, err := c.linkFinalization(certificate)
+	if err != nil {
+		return err
+	}
+	if _, err := c.store.BlockLog.Append(&blockstore.DeferredRecord{CertifiedHeader: *certified}); err != nil {
+		return err
+	}
+	c.deferred.headers = append(c.deferred.headers, certified)
+	c.advanceDeferred(now)
+	return nil
+}
+
+// linkFinalization returns certificate with its header, if stored blocks of one epoch lead to that from the newest finalization.
+func (c *Chain) linkFinalization(certificate *protocol.Certificate) (*protocol.CertifiedHeader, error) {
+	base, baseHash := &c.GetCommitted().Header, c.GetCommitted().Hash
+	if tip := c.GetDeferredTip(); tip != nil {
+		base, baseHash = &tip.Header, tip.Certificate.Vote.HeaderHash
+	}
+	path, err := c.findPathFrom(baseHash, base.Height, certificate.Vote.HeaderHash)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(path) == 0:
+		return nil, fmt.Errorf("%w: block %s is already final", ErrConflict, baseHash)
+	case path[0].header.Epoch != certificate.Vote.Epoch:
+		return nil, fmt.Errorf("%w: the finalization that closes epoch %d is missing", ErrUnavailable, path[0].header.Epoch)
+	}
+	return &protocol.CertifiedHeader{Header: path[len(path)-1].header, Certificate: *certificate}, nil
+}
+
+// recoverDeferred repeats the effect of a blockstore.DeferredRecord.
+func (c *Chain) recoverDeferred(position store.Position, encoded []byte) error {
+	var record blockstore.DeferredRecord
+	if err := codec.Decode(encoded, &record); err != nil {
+		return fmt.Errorf("read the deferred finalization at position %d: %w", position, err)
+	}
+	// A scan that continues after damage can mistake the content of a block for records. Sync supplies the finalization again.
+	if !c.unlinked.isLogDamaged {
+		if certified, err := c.linkFinalization(&record.Certificate); err == nil {
+			c.deferred.headers = append(c.deferred.headers, certified)
+		}
+	}
+	return nil
+}
+
+// pruneDeferred forgets the finalizations at or below the tip.
+func (c *Chain) pruneDeferred() {
+	q, height := &c.deferred, c.state.Committed().Header.Height
+	for len(q.headers) > 0 && q.headers[0].Header.Height <= height {
+		q.headers[0], q.headers = nil, q.headers[1:]
+	}
+}
+
+// selectStep returns the finalization that the next step applies.
+func (c *Chain) selectStep() *protocol.CertifiedHeader {
+	selected := c.deferred.headers[0]
+	first := c.pending[selected.Certificate.Vote.HeaderHash]
+	for _, next := range c.deferred.headers[1:] {
+		last := c.pending[next.Certificate.Vote.HeaderHash]
+		if first == nil || last == nil || selected.Header.IsClosing() || last.position-first.position >= deferredStepBytes ||
+			next.Header.Height-first.header.Height >= deferredStepBlocks {
+			break
+		}
+		selected = next
+	}
+	return selected
+}
+
+// advanceDeferred starts the next step. It reads and decodes the blocks off the loop, and executes them on it.
+func (c *Chain) advanceDeferred(now time.Time) {
+	q := &c.deferred
+	if len(q.headers) == 0 || !q.isIdle(now) || c.checkPinnedRecords() != nil || c.checkNoForgery() != nil {
+		return
+	}
+	step := c.selectStep()
+	path, _ := c.findPath(step.Certificate.Vote.HeaderHash) // finalizeNow repeats an error.
+	path = slices.DeleteFunc(path[:min(len(path), 2*deferredStepBlocks)], func(pending *pendingBlock) bool { return pending.block != nil })
+	positions, blocks := make([]store.Position, len(path)), make([]*protocol.Block, len(path))
+	for index, pending := range path {
+		positions[index] = pending.position
+	}
+	q.isRunning = true
+	c.startJob(func() error {
+		for index, position := range positions {
+			if block := new(protocol.Block); c.store.BlockLog.Decode(position, block) == nil { // So does loadBlock.
+				blocks[index] = block
+			}
+		}
+		return nil
+	}, func(now time.Time, _ error) {
+		for index, pending := range path {
+			pending.block = cmp.Or(pending.block, blocks[index])
+		}
+		err := c.finalizeNow(now, &step.Certificate)
+		if q.isRunning = false; errors.Is(err, store.ErrBufferFull) {
+			q.nextAt = now.Add(retryInterval)
+		} else if err != nil {
+			c.config.Logger.Warn("cannot execute the stored blocks; sync will fetch them", "height", step.Header.Height, "error", err)
+			q.headers = nil
+		}
+		c.Maintain(now)
+	})
+}
