@@ -43,8 +43,8 @@ var mutations = []mutation{
 	{"no fsync of the mirror's copy", TagFinality, "internal/storage/store/mirror.go", "return target.SyncData()", "return nil"},
 	{
 		"no fsync of the mirror's directory", TagFinality, "internal/storage/store/mirror.go",
-		"created, err := m.openDurable(m.getPath(file), true)",
-		"_ = m.makeDirectory(); created, err := m.fileSystem.Create(m.getPath(file), vfs.WriteCategoryUnspecified)",
+		"created, err := m.openDurable(m.getPath(file), !isReused)",
+		"_ = m.makeDirectory(); created, err := m.fileSystem.OpenReadWrite(m.getPath(file), vfs.WriteCategoryUnspecified)",
 	},
 	{
 		"fenced validator nullifies at once", TagFinality, "internal/core/consensus/voting.go",
