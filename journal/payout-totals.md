@@ -23,6 +23,17 @@ from a payment in nothing, and `1250` has no unit. The missing information has t
 
 ## What was not deleted
 
-The review of the design expected 2,500 of the reader's 4,471 lines to go. The inference of columns, units, subtotals and split amounts was about 1,000 of them.
+The review of the design expected 2,500 of the reader's 4,471 lines to go. About 1,020 went, with the inference of columns, units, subtotals and split amounts, and 770 came,
+most of them for the wider search for currencies. So it has 4,220, and the comparison with the total adds 190 to the payout package.
 The rest checks what a total cannot: stale formulas (640 lines), rows that are struck through or invisible but inside the sheet's own `SUM`, the displayed text of references,
 and damaged archives. Refusing every formula of a workbook that asks for a recalculation would delete about 200 more, but would refuse each workbook of XlsxWriter with correct results.
+
+## Checks
+
+Of 190 generated variants of two CSV files and a workbook, none was misread. About 170 model-written titles, headings and columns then showed that the first search for currencies missed
+31 forms, such as `Payroll, kr`, `Amount in soles` and `USD (wire)` beside `EUR`. Two rules closed most of them: any word after "amount in" is a currency unless it is known to be
+something else, and a column that has the network's currency in one row may hold nothing else. An unlisted name without such a phrase, as in `Amount [XYZ]`, is still not found.
+The cost is a refusal, which names its flag, for titles such as `Sterling Ltd payroll`.
+
+A batch of 60,000 rows that fc9d777 had begun in the wrong unit and that was killed was refused with a total in the other unit, also under a new name. It resumed without a total on
+an empty host, and paid each row once.
