@@ -30,7 +30,7 @@ and damaged archives. Refusing every formula of a workbook that asks for a recal
 
 ## Checks
 
-Of 190 generated variants of two CSV files and a workbook, none was misread. About 170 model-written titles, headings and columns then showed that the first search for currencies missed
+Of 190 generated variants of two CSV files and a workbook, none was misread. About 160 model-written titles, headings and columns then showed that the first search for currencies missed
 31 forms, such as `Payroll, kr`, `Amount in soles` and `USD (wire)` beside `EUR`. Two rules closed most of them: any word after "amount in" is a currency unless it is known to be
 something else, and a column that has the network's currency in one row may hold nothing else. An unlisted name without such a phrase, as in `Amount [XYZ]`, is still not found.
 The cost is a refusal, which names its flag, for titles such as `Sterling Ltd payroll`.

@@ -58,7 +58,8 @@ func TestUnitOutsideTheAmountColumnIsChecked(t *testing.T) {
 		"recipient;amount;%\n@;1250;":                     "All amounts in USD|Amounts in quetzales",
 		"%;\nrecipient;amount\n@;1250": "All amounts in zł|All amounts in kr|All amounts in pesos|Amounts in tugriks|(Ft)|Payroll (kr.)|" +
 			"Beträge in Franken|Kwoty w złotych|Payroll in lei|Currency: XYZ|R$|Payroll in RON for May|Зарплата, руб.|EUR and USD|" +
-			"Payroll, Ft|PayrollUSD|All values in tenge|Amounts in US cents|Amounts in pence|All amounts in EUR or kr|Sume în lei",
+			"Payroll, Ft|PayrollUSD|All values in tenge|Amounts in US cents|Amounts in pence|All amounts in EUR or kr|Sume în lei|" +
+			"Payroll (tenge)|Payroll in soles",
 	} {
 		for text := range strings.SplitSeq(texts, "|") {
 			_, err := readText(t, strings.Replace(template, "%", text, 1), majorUnits)

@@ -22,6 +22,11 @@ func TestKnownIssueSimilarReferenceIsRefused(t *testing.T) {
 	assert.NoError(knownissue.ExpectFailure(t), runWithPayer(t, buildFile("may", "1 INV-101-1"), ledger, 0))
 }
 
+func TestKnownIssueUnlistedCurrencyNameIsIgnored(t *testing.T) {
+	_, err := readText(t, "Palkat kruunuina\nRecipient;Amount\n@;1250.00", withTotal(majorUnits, 125000))
+	assert.Error(knownissue.ExpectFailure(t), err, "the Finnish title states crowns, and the network's currency is EUR")
+}
+
 func TestKnownIssueBatchesWithoutRowsRefuseEachOther(t *testing.T) {
 	ledger, monday, tuesday := newMockLedger(), buildFile("monday", "1 power"), buildFile("tuesday", "3 rent")
 	var mondayErr, tuesdayErr error

@@ -28,7 +28,11 @@ var currencyWords = map[string]string{
 	"peso": "MXN ARS CLP COP UYU DOP PHP", "krona kronor krone kroner kronen koruna korun crown": "SEK NOK DKK ISK CZK",
 	"lev leva лв": "BGN", "lira tl": "TRY", "real reai": "BRL", "rand": "ZAR", "won": "KRW", "baht": "THB", "shekel": "ILS",
 	"dirham": "AED MAD", "dinar": "KWD BHD JOD TND RSD", "riyal": "SAR QAR", "naira": "NGN", "shilling": "KES TZS UGX",
-	"ringgit": "MYR", "rupiah": "IDR", "bitcoin": "BTC",
+	"ringgit": "MYR", "rupiah": "IDR", "bitcoin": "BTC", "tenge": "KZT", "quetzal quetzale": "GTQ", "tugrik": "MNT",
+	"sol sole": "PEN", "dong đồng": "VND", "taka": "BDT", "cedi": "GHS", "birr": "ETB", "kwacha": "ZMW MWK", "kwanza": "AOA",
+	"lari": "GEL", "manat": "AZN TMT", "dram": "AMD", "som": "KGS UZS", "kyat": "MMK", "kip": "LAK", "riel": "KHR",
+	"rial": "OMR IRR YER", "ariary": "MGA", "metical": "MZN", "pula": "BWP", "guarani": "PYG", "boliviano": "BOB",
+	"lempira": "HNL", "gourde": "HTG", "denar": "MKD", "lek": "ALL", "leu": "RON MDL", "rufiyaa": "MVR", "pataca": "MOP",
 }
 
 // getCurrencyCodes maps each current code and symbol, and each of currencyWords, to the codes that it can stand for.

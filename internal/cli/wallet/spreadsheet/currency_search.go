@@ -42,7 +42,7 @@ var (
 
 	// ambiguousNames are also words or abbreviations, as are the symbols of two ASCII letters.
 	ambiguousNames = strings.Fields("all amd ang bam bob cup gel mad mop pen php ron sos top try eth " +
-		"lei lev leva lira real rand won din crown")
+		"lei lev leva lira real rand won din crown sol sole dong taka lari dram som kip riel pula lek leu")
 	// layoutWords follow "amounts in" without being a unit.
 	layoutWords = strings.Fields("full total advance red bold italics brackets parentheses column this the unit units")
 	// ambiguousLabels are also the names of teams and people, which label a row or a sheet.
