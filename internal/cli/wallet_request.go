@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -177,10 +178,13 @@ func newWalletPayRequestCommand(flags *walletFlags) *cobra.Command {
 func confirmRequest(ctx context.Context, run walletRun, currency protocol.Currency, request *protocol.PaymentRequest) error {
 	mismatch := fmt.Errorf("the request is for %s; to pay it, pass %d as AMOUNT", formatRequest(currency, request), request.Amount)
 	if len(run.arguments) > 1 {
-		if amount, err := parseMinorUnits(run.arguments[1]); err != nil || amount == request.Amount {
-			return err
+		switch amount, err := parseMinorUnits(run.arguments[1]); {
+		case err != nil || amount != request.Amount:
+			return cmp.Or(err, mismatch)
+		case isInteractive(run.command):
+			return confirmRecipient(ctx, run, request.Payee)
 		}
-		return mismatch
+		return nil
 	}
 	if !isInteractive(run.command) {
 		return mismatch

@@ -18,6 +18,7 @@ import (
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/cli/wallet/jsonview"
@@ -28,6 +29,8 @@ const (
 	maxRequestBytes = 16 << 10
 	// maxConcurrentRequests bounds the requests in progress, streams included.
 	maxConcurrentRequests = 4096
+	// maxConcurrentProofs bounds the large bodies in memory.
+	maxConcurrentProofs = 32
 )
 
 // Config describes a proxy.
@@ -65,15 +68,19 @@ type jsonHandler func(context.Context, *http.Request) (status int, body any, err
 
 type server struct {
 	Config
-	slots     chan struct{}
-	credits   creditWaits
-	requests  *client.RequestTracker
-	durations *prometheus.HistogramVec
+	slots      chan struct{}
+	proofSlots *semaphore.Weighted
+	credits    creditWaits
+	requests   *client.RequestTracker
+	durations  *prometheus.HistogramVec
 }
 
 // NewHandler returns the proxy's endpoints.
 func NewHandler(config Config) http.Handler {
-	s := &server{Config: config, slots: make(chan struct{}, maxConcurrentRequests), requests: config.Account.NewRequestTracker()}
+	s := &server{
+		Config: config, slots: make(chan struct{}, maxConcurrentRequests), proofSlots: semaphore.NewWeighted(maxConcurrentProofs),
+		requests: config.Account.NewRequestTracker(),
+	}
 	routes := http.NewServeMux()
 	routes.HandleFunc("GET /healthz", handleHealth)
 	for pattern, handle := range s.buildEndpoints() {
@@ -156,6 +163,10 @@ func (s *server) admitRequest(writer http.ResponseWriter, request *http.Request,
 	}
 	maxBytes := int64(maxRequestBytes)
 	if request.Pattern == proofVerificationPattern {
+		if !s.proofSlots.TryAcquire(1) {
+			return newOverloadError(writer, fmt.Errorf("%d proofs are being verified", maxConcurrentProofs))
+		}
+		defer s.proofSlots.Release(1)
 		maxBytes = jsonview.MaxProofBytes
 	}
 	// An incomplete body must not hold a slot.
@@ -169,13 +180,14 @@ func (s *server) admitRequest(writer http.ResponseWriter, request *http.Request,
 		defer func() { <-s.slots }()
 		return handle(writer, request)
 	default:
-		writer.Header().Set("Retry-After", "1")
-		return &requestError{
-			status: http.StatusTooManyRequests,
-			code:   "overloaded",
-			error:  fmt.Errorf("%d requests are in progress", maxConcurrentRequests),
-		}
+		return newOverloadError(writer, fmt.Errorf("%d requests are in progress", maxConcurrentRequests))
 	}
+}
+
+// newOverloadError also sets the header Retry-After.
+func newOverloadError(writer http.ResponseWriter, cause error) error {
+	writer.Header().Set("Retry-After", "1")
+	return &requestError{status: http.StatusTooManyRequests, code: "overloaded", error: cause}
 }
 
 // wrapJSONHandler bounds the duration of a request, and writes the one JSON value that handle returns.
