@@ -48,6 +48,8 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [The baseline](baseline.md)
 - [Capacity of one shard, and block pacing](capacity.md)
 - [Execution speed](execution.md)
+- [The account store at 12.5 million accounts](account-store.md)
+- [A subtree for the link leaves](link-subtree.md)
 - [The cost of a block](block-cost.md)
 - [A validator's intake: hints, packed batches and fewer messages](intake.md)
 - [Signature verification with AVX-512 IFMA, and with AVX2](signature-verification.md)

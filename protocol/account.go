@@ -75,7 +75,8 @@ func (a *Account) HasKey(key PublicKey) bool {
 // A leaf is HashChildren(HashValue(link), account.ComputeHash()). The head of the list comes first: it has
 // a zero AddressHash, and the zero hash instead of an account's hash.
 //
-// In version 2 an account has two leaves. The first has the account and a link whose NextHash is a secret value
+// From version 2 on an account has two leaves, which StateLayout arranges.
+// The first has the account and a link whose NextHash is a secret value
 // below AddressHash, so it proves no absence and its hash reveals nothing. The second has the real link and the
 // zero hash instead of an account's hash.
 type AccountLink struct {

@@ -26,8 +26,10 @@ const (
 // Limits of payment keys.
 const (
 	MaxPaymentKeyBytes = 255 // Of the name that HashPaymentKey takes.
-	// MaxRecentKeys is the number of a shard's newest payment keys that its state holds at most.
+	// MaxRecentKeys is the number of a shard's newest payment keys that its state holds whatever their age.
 	MaxRecentKeys = 1 << 19
+	// MaxRetainedKeys is the number that it holds at most, if they are younger than Rules.RecentKeyLifetime.
+	MaxRetainedKeys = 1 << 22
 	// KeyedNonceBase plus n is the nonce that the ledger gives an account's n-th transaction with a payment key.
 	// A nonce that the sender chooses is at most KeyedNonceBase, so the two kinds never collide.
 	KeyedNonceBase = 1_000_000_000_000

@@ -2,12 +2,13 @@ package protocol
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/nalora/nalora/protocol/codec"
 )
 
 // Version is the newest protocol version that this build can execute.
-const Version = 4
+const Version = 5
 
 // FormatVersion selects the Rules of a block. The zero value stands for Version.
 type FormatVersion uint8
@@ -17,6 +18,7 @@ const (
 	Version1 FormatVersion = 1
 	Version2 FormatVersion = 2
 	Version4 FormatVersion = 4
+	Version5 FormatVersion = 5
 )
 
 // StateLayout is the arrangement of the leaves of Header.Accounts; see AccountLink. No block has a lower one than its parent.
@@ -28,6 +30,8 @@ const (
 	LayoutPlain StateLayout = iota
 	// LayoutPaired has a blinded leaf and then a link leaf for each account.
 	LayoutPaired
+	// LayoutSplit has all link leaves in the left subtree of the root, and all blinded leaves in the right one.
+	LayoutSplit
 )
 
 // Rules holds every difference between the versions in how a block executes.
@@ -46,6 +50,8 @@ type Rules struct {
 	ChecksResolutions bool
 	// AcceptsRestartNotices lets the first notice of a block append restart markers.
 	AcceptsRestartNotices bool
+	// RecentKeyLifetime is how long a shard keeps a payment key beyond its newest MaxRecentKeys, up to MaxRetainedKeys.
+	RecentKeyLifetime time.Duration
 }
 
 // allRules is ordered by version.
@@ -63,7 +69,11 @@ func buildRules() []Rules {
 	version4.ProtectsValidatorKeys, version4.WaitsForSuccessors = true, true
 	version4.ChecksResolutions, version4.AcceptsRestartNotices = true, true
 
-	return []Rules{version1, version2, version4}
+	version5 := version4
+	version5.Version, version5.bodyTagVersion, version5.Layout = Version5, 5, LayoutSplit
+	version5.RecentKeyLifetime = 20 * time.Second
+
+	return []Rules{version1, version2, version4, version5}
 }
 
 // GetRules returns the rules of the newest version up to v. The caller must not modify them.

@@ -123,14 +123,18 @@ func (n *archivedNetwork) requireAuditFromGenesis(minTransactionCount int) {
 	require.GreaterOrEqual(n.user.t, shard["verified_transactions"], float64(minTransactionCount))
 }
 
+func TestVersion3ArchiveAndReceiptStoreOpenWhole(t *testing.T) { checkOldArchive(t, *version3Program) }
+
+func TestVersion4ArchiveAndReceiptStoreOpenWhole(t *testing.T) { checkOldArchive(t, *version4Program) }
+
 // The gateway first serves the old program's archive, receipts, keys and indexes, and then only the archive.
-func TestVersion3ArchiveAndReceiptStoreOpenWhole(t *testing.T) {
-	if *version3Program == "" {
+func checkOldArchive(t *testing.T, oldProgram string) {
+	if oldProgram == "" {
 		t.Skip("it needs a released program: run `make check-upgrade`")
 	}
 	const rowCount, recordEntryCount, paymentCount = 2000, 2, 20
 	user := newTerminal(t)
-	user.program = *version3Program
+	user.program = oldProgram
 	n, payee := user.startArchivedNetwork(16, 1), user.createWallet("payee.key", "0")
 	n.waitForArchive()
 	send := func(key string, flags ...string) any {

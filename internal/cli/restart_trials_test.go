@@ -234,7 +234,7 @@ func (c *ceremonyTrial) startNode(node *devnet.Node, options devnet.StartOptions
 func (c *ceremonyTrial) openChain(node *devnet.Node) *chain.Chain {
 	opened, err := chain.OpenReadOnly(chain.Config{
 		FS: vfs.Default, Directory: node.Config.DataDirectory, Genesis: c.Network.Genesis,
-		LoadAllocations: func() (protocol.Allocations, error) { return c.Network.Spec.BuildAllocations(0), nil },
+		LoadAllocations: func() (protocol.AllocationReader, error) { return c.Network.Spec.BuildAllocations(0), nil },
 	})
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { assert.NoError(c.t, opened.Close()) })

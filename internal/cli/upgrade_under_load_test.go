@@ -23,6 +23,7 @@ import (
 var (
 	version2Program = flag.String("version2-program", "", "the nalora program of commit faa490a; see scripts/check-upgrade")
 	version3Program = flag.String("version3-program", "", "the nalora program of commit 48128eb; see scripts/check-upgrade")
+	version4Program = flag.String("version4-program", "", "the nalora program of commit fc9d777; see scripts/check-upgrade")
 )
 
 // version2Record is a record of a vote log as versions 2 and 3 write it.
@@ -81,6 +82,10 @@ func TestVersion2NetworkKilledUnderLoadUpgradesWithNothingLost(t *testing.T) {
 
 func TestVersion3NetworkKilledUnderLoadUpgradesWithNothingLost(t *testing.T) {
 	checkUpgradeUnderLoad(t, *version3Program, true)
+}
+
+func TestVersion4NetworkKilledUnderLoadUpgradesWithNothingLost(t *testing.T) {
+	checkUpgradeUnderLoad(t, *version4Program, true)
 }
 
 // checkUpgradeUnderLoad runs an unfinished payout with both programs after the upgrade: one finishes it, and the other must pay nothing.

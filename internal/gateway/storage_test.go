@@ -31,7 +31,7 @@ func openBudgetedStorage(
 ) *storage {
 	opened, err := openStorage(chain.Config{
 		FS: fileSystem, Directory: "data", Genesis: network.Genesis, Executor: executor, Logger: slog.New(slog.DiscardHandler),
-		LoadAllocations: func() (protocol.Allocations, error) { return network.Allocations[0], nil },
+		LoadAllocations: func() (protocol.AllocationReader, error) { return network.Allocations[0], nil },
 		Limits:          chain.Limits{CheckpointBlocks: 4},
 	}, receiptstore.Config{Budget: budget}, nil)
 	require.NoError(t, err)

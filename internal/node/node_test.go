@@ -70,7 +70,7 @@ func requireResponse(t *testing.T, n *Node, method, path, body string, expectedS
 // openTestRole returns the role of the directory of n on an empty chain. n is the only member of its committee.
 func openTestRole(t *testing.T, n *Node, listConditions func(time.Time) []health.Condition) (Role, *chain.Chain) {
 	chainConfig := n.NewChainConfig()
-	chainConfig.LoadAllocations = func() (protocol.Allocations, error) { return testAllocations, nil }
+	chainConfig.LoadAllocations = func() (protocol.AllocationReader, error) { return testAllocations, nil }
 	blocks, err := chain.Open(chainConfig)
 	require.NoError(t, err)
 	require.NoError(t, n.ObserveChain(blocks))

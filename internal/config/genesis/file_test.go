@@ -1,6 +1,7 @@
 package genesis
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,7 +12,7 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-func TestAllocationsFileIsDecodedInOnePassOrRefused(t *testing.T) {
+func TestAllocationsFileIsReadInPartsOrRefused(t *testing.T) {
 	path := filepath.Join(t.TempDir(), GetAllocationsFileName(0))
 	for _, count := range []int{1, 127, 128, 20_000} {
 		expected := make(protocol.Allocations, count)
@@ -20,10 +21,21 @@ func TestAllocationsFileIsDecodedInOnePassOrRefused(t *testing.T) {
 			expected[index] = protocol.Allocation{Address: address, Balance: 1<<60 + uint64(index)}
 		}
 		encoded := codec.Encode(&expected)
-		require.Equal(t, expected, decodeValidAllocations(encoded))
+		require.NoError(t, WriteAllocations(path, expected))
+		written, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, encoded, written)
+		reader, err := OpenAllocations(path)
+		require.NoError(t, err)
+		decoded := make(protocol.Allocations, reader.CountAllocations())
+		require.NoError(t, errors.Join(reader.ReadAllocations(decoded[:1], 0), reader.ReadAllocations(decoded[1:], 1)))
+		require.Equal(t, expected, decoded)
+		shard, err := BuildShard(protocol.Address{}, nil, expected[:1])
+		require.NoError(t, err)
+		require.Equal(t, protocol.HashValue(new(expected[:1])), shard.AllocationsHash)
 		for _, invalid := range [][]byte{encoded[:len(encoded)-1], encoded[:len(encoded)-30], append(encoded, 0), encoded[1:]} {
 			require.NoError(t, os.WriteFile(path, invalid, 0o600))
-			_, err := LoadAllocations(path)
+			_, err := OpenAllocations(path)
 			require.ErrorIs(t, err, codec.ErrMalformed)
 		}
 	}

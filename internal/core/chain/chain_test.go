@@ -182,7 +182,7 @@ func TestOpenRefusesForeignDataAndSecondProcess(t *testing.T) {
 
 		config := node.Config
 		config.Shard = 1
-		config.LoadAllocations = func() (protocol.Allocations, error) { return node.Reference.Network.Allocations[1], nil }
+		config.LoadAllocations = func() (protocol.AllocationReader, error) { return node.Reference.Network.Allocations[1], nil }
 		_, err = chain.Open(config)
 		require.ErrorIs(t, err, protocol.ErrWrongNetwork)
 		require.Equal(t, height, node.OpenDisk(node.Disk).GetHeight())

@@ -20,6 +20,16 @@ const largeStateFactor = 64
 // checkpointStepInterval spaces the steps of a checkpoint, so that it takes a small share of a busy core.
 const checkpointStepInterval = 100 * time.Millisecond
 
+const (
+	// minIncrementInterval amortizes the work that an increment of many accounts does for every page, modified or not.
+	minIncrementInterval = 500 * time.Millisecond
+	// A step writes stepBytesPerLogByte for each byte that the block log has grown, so that checkpoints keep up with any load.
+	stepBytesPerLogByte = 2
+	maxStepBytes        = 64 << 20
+	// firstSnapshotSteps bounds the steps of a large state's first snapshot, before which a restart replays all blocks.
+	firstSnapshotSteps = 200
+)
+
 // checkpointSchedule decides when to write a snapshot or an increment.
 type checkpointSchedule struct {
 	// snapshot and increment are being written. Either can be nil.
@@ -32,6 +42,9 @@ type checkpointSchedule struct {
 	changes     *ledger.ChangeSet
 	newestPaged *checkpoint.Paged
 	dueHeight   uint64 // The deletion of blocks needs a checkpoint at or above it.
+
+	nextIncrementAt time.Time
+	stepLogEnd      store.Position // The end of the block log at the last call of computeStepBytes.
 }
 
 // snapshotMark is what the next snapshot is scheduled from.
@@ -133,15 +146,16 @@ func (c *Chain) isSnapshotDue() bool {
 	logEnd := c.store.BlockLog.GetEnd()
 	byteCount := max(logEnd-min(logEnd, m.lastSnapshot.replayPosition), m.newest.Bytes-m.lastSnapshot.bytes)
 	blockLimit := limits.CheckpointBlocks * max(1, m.lastSnapshot.bytes/limits.CheckpointBytes)
+	maxByteCount := max(2*limits.CheckpointBytes, limits.MaxFallbackBytes)
 	if m.changes == nil {
-		blockLimit = min(blockLimit, limits.ReplayBlocks)
+		blockLimit, maxByteCount = min(blockLimit, limits.ReplayBlocks), 2*limits.CheckpointBytes
 	}
 	blockShare := float64(height-m.lastSnapshot.height) / float64(blockLimit)
-	byteShare := float64(byteCount) / float64(min(2*limits.CheckpointBytes, max(limits.CheckpointBytes, m.lastSnapshot.bytes)))
+	byteShare := float64(byteCount) / float64(min(maxByteCount, max(limits.CheckpointBytes, m.lastSnapshot.bytes)))
 	return max(blockShare, byteShare) >= 1-c.config.CheckpointStagger/4
 }
 
-func (c *Chain) isIncrementDue() bool {
+func (c *Chain) isIncrementDue(now time.Time) bool {
 	m, restart := &c.maintenance, &c.manifest.Load().restart
 	if m.changes == nil || c.damage.IsDamaged(damage.KindCheckpoint+damage.RecordID(m.newest.ID)) {
 		return false
@@ -151,7 +165,8 @@ func (c *Chain) isIncrementDue() bool {
 	}
 	blockCount, limits := c.GetCommitted().Header.Height-restart.Header.Height, &c.config.Limits
 	hasLogGrown := c.store.BlockLog.GetEnd()-restart.replayPosition >= limits.IncrementBytes
-	isDue := blockCount >= limits.CheckpointBlocks || (hasLogGrown && blockCount > limits.CheckpointBlocks/256) ||
+	isDue := blockCount >= limits.CheckpointBlocks ||
+		(hasLogGrown && blockCount > limits.CheckpointBlocks/256 && !now.Before(m.nextIncrementAt)) ||
 		(blockCount > 0 && c.state.CountPinnedRecords() > c.checkpoints.GetPinnedLimit()/4)
 	return isDue && !c.isCheckpointDamaged()
 }
@@ -190,17 +205,20 @@ func (c *Chain) advanceCheckpoint(now time.Time) {
 	if c.Tip() != nil && c.savedRevision.Load() >= m.dueRevision {
 		if m.snapshot == nil && c.isSnapshotDue() {
 			m.snapshot = c.beginSnapshot()
-		} else if m.increment == nil && c.isIncrementDue() {
-			m.increment = c.beginCheckpoint(m.newest, m.newestPaged, c.state.EncodeIncrement(m.changes))
+		} else if m.increment == nil && c.isIncrementDue(now) {
+			m.increment = c.beginCheckpoint(m.newest, m.newestPaged, c.state.EncodeIncrement(m.newestPaged.Table, m.changes))
+			if c.GetCommitted().CountAccounts() > checkpoint.MinRecordLimit {
+				m.nextIncrementAt = now.Add(minIncrementInterval)
+			}
 		}
 	}
-	jobs := m.listJobs()
+	jobs, stepBytes := m.listJobs(), c.computeStepBytes()
 	if len(jobs) == 0 {
 		return
 	}
 	c.runTask(&m.checkpoint, "write a checkpoint", func() (err error) {
 		for _, job := range jobs {
-			if job.err = job.WriteStep(); job.Result != nil {
+			if job.err = job.WriteStep(stepBytes); job.Result != nil {
 				job.retained, job.err = c.findRetentionBoundary(&job.Result.Header)
 			}
 			err = errors.Join(err, job.err)
@@ -214,6 +232,16 @@ func (c *Chain) advanceCheckpoint(now time.Time) {
 			m.checkpoint.nextAt = now.Add(checkpointStepInterval)
 		}
 	})
+}
+
+// computeStepBytes returns how much each job writes at least in the step that starts now.
+func (c *Chain) computeStepBytes() uint64 {
+	m, logEnd := &c.maintenance, c.store.BlockLog.GetEnd()
+	byteCount := stepBytesPerLogByte * (logEnd - min(logEnd, m.stepLogEnd))
+	if m.stepLogEnd = logEnd; c.accounts == nil {
+		byteCount = max(byteCount, c.GetCommitted().CountAccounts()*accountBytes/firstSnapshotSteps)
+	}
+	return min(byteCount, maxStepBytes)
 }
 
 // EstimateUnwrittenBytes returns what the running or the next snapshot has yet to write. It cannot wait for room, because the deletion

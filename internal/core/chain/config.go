@@ -27,7 +27,7 @@ type Config struct {
 	Genesis   *protocol.Genesis
 	Shard     protocol.ShardID
 	// LoadAllocations is called only when there is no checkpoint to start from.
-	LoadAllocations func() (protocol.Allocations, error)
+	LoadAllocations func() (protocol.AllocationReader, error)
 	Executor        peer.Executor
 	Logger          *slog.Logger
 
@@ -77,7 +77,8 @@ type Limits struct {
 	// MirrorBytes is how much of the block log SyncMirror keeps; 32 MiB, which holds the largest block.
 	MirrorBytes uint64
 	// A snapshot starts after CheckpointBlocks blocks (4,096) for each CheckpointBytes (128 MiB) of the previous one. It also starts
-	// once the block log or the increments have grown by the previous one's size, clamped to 1 to 2 times CheckpointBytes.
+	// once the block log or the increments have grown by the previous one's size, but at least by CheckpointBytes.
+	// At most it waits for twice that, or for MaxFallbackBytes if that is more and the state is large.
 	CheckpointBlocks, CheckpointBytes uint64
 	// ReplayBlocks (1,024) lowers that number of blocks for a state without increments, whose restart replays all of them.
 	ReplayBlocks uint64
@@ -85,9 +86,11 @@ type Limits struct {
 	// has grown by IncrementBytes (1 MiB). A state is large if its snapshot has about 64 times IncrementBytes,
 	// or if it exceeds ResidentAccounts.
 	IncrementBytes uint64
-	// ResidentAccounts is the number of accounts of a large state that stay in memory once read; 2^21.
+	// ResidentAccounts is the number of accounts of a large state that stay in memory once read. By default only
+	// Config.GetMemoryLimit bounds it, and without that it is 2^21.
 	ResidentAccounts int
-	// PinnedRecords bounds the account records that wait for a checkpoint, and separately those that wait for downloads; 2^21.
+	// PinnedRecords bounds the account records that wait for a checkpoint, and separately those that wait for downloads.
+	// It has the same default.
 	PinnedRecords int
 	// MaxFallbackBytes is the size of a checkpoint above which the previous one and its blocks are not kept; no limit.
 	MaxFallbackBytes uint64
@@ -102,13 +105,17 @@ type Limits struct {
 func (c Config) applyDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.Budget = cmp.Or[store.Budget](c.Budget, store.UnlimitedBudget{})
+	recordLimit := 1 << 21
+	if c.GetMemoryLimit != nil {
+		recordLimit = math.MaxInt32
+	}
 	c.Limits = Limits{
 		SegmentBytes:          cmp.Or(c.Limits.SegmentBytes, DefaultSegmentBytes),
 		MirrorBytes:           cmp.Or(c.Limits.MirrorBytes, peer.MaxPayloadBytes),
 		CheckpointBlocks:      cmp.Or(c.Limits.CheckpointBlocks, 4096),
 		ReplayBlocks:          cmp.Or(c.Limits.ReplayBlocks, 1024),
-		ResidentAccounts:      cmp.Or(c.Limits.ResidentAccounts, 1<<21),
-		PinnedRecords:         cmp.Or(c.Limits.PinnedRecords, 1<<21),
+		ResidentAccounts:      cmp.Or(c.Limits.ResidentAccounts, recordLimit),
+		PinnedRecords:         cmp.Or(c.Limits.PinnedRecords, recordLimit),
 		IncrementBytes:        cmp.Or(c.Limits.IncrementBytes, 1<<20),
 		CheckpointBytes:       cmp.Or(c.Limits.CheckpointBytes, DefaultCheckpointBytes),
 		MaxFallbackBytes:      cmp.Or(c.Limits.MaxFallbackBytes, math.MaxUint64),

@@ -22,6 +22,7 @@ var manifestNames = [manifestCount]string{"manifest", "fallback-manifest"}
 // closeFiles releases whatever is open.
 func (c *Chain) closeFiles() error {
 	err := c.store.Close()
+	c.genesisScratch.Delete()
 	if c.accounts != nil {
 		err = errors.Join(err, c.accounts.Close())
 	}

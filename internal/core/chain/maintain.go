@@ -29,8 +29,10 @@ func (t *task) isIdle(now time.Time) bool { return !t.isRunning && !now.Before(t
 // maintenance is the state of the background jobs.
 type maintenance struct {
 	flush, checkpoint, save, recompute, reclaim, evict, release, spill task
+	preload                                                            task
 	flushAt                                                            time.Time
-	evictedEnd                                                         store.Position // The block log below it has left the page cache.
+	// The block log below it has left the page cache.
+	evictedEnd store.Position
 	checkpointSchedule
 	expiryClock expiryClock
 	dueRevision uint64 // The manifest revision that must be saved.
@@ -69,6 +71,7 @@ func (c *Chain) Maintain(now time.Time) {
 	c.startFlush(now)
 	c.startEviction(now)
 	c.limitResidents()
+	c.advancePreload(now)
 	c.advanceCheckpoint(now)
 	c.startRelease(now)
 	if c.maintenance.save.isIdle(now) && c.savedRevision.Load() < c.maintenance.dueRevision {

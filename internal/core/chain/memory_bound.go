@@ -3,6 +3,7 @@ package chain
 import (
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/nalora/nalora/internal/core/chain/checkpoint"
 	"github.com/nalora/nalora/protocol"
@@ -57,9 +58,9 @@ func (c *Chain) countPinnedRecords() (count int) {
 
 // isCheckpointUrgent reports whether only a finished checkpoint frees the memory that the state is about to need.
 func (c *Chain) isCheckpointUrgent() bool {
-	canEvict := c.accounts != nil
+	isIndexed := c.accounts != nil
 	return c.countPinnedRecords() > c.checkpoints.GetPinnedLimit()/2 ||
-		(!canEvict && c.state.CountResidentAccounts() > c.checkpoints.GetResidentLimit())
+		(!isIndexed && (c.genesisScratch != nil || c.state.CountResidentAccounts() > c.checkpoints.GetResidentLimit()))
 }
 
 // checkPinnedRecords fails while the checkpoints must catch up before another block.
@@ -68,4 +69,41 @@ func (c *Chain) checkPinnedRecords() error {
 		return fmt.Errorf("%w: %d account records wait for it, the limit is %d", ErrCheckpointBehind, count, limit)
 	}
 	return nil
+}
+
+// countAccounts returns the number of committed accounts, or before there is a state that of the genesis. It is safe off the loop.
+func (c *Chain) countAccounts() uint64 {
+	if view := c.store.GetView(); view != nil {
+		return view.Version.CountAccounts()
+	}
+	return c.config.countAllocations()
+}
+
+// checkUnwrittenState fails if the records that only a first checkpoint can free exceed the memory limit.
+func (c *Chain) checkUnwrittenState() error {
+	if c.accounts != nil {
+		return nil
+	} else if committed := c.GetCommitted(); c.genesisScratch == nil || (committed.Header.Height > 0 && !committed.SupportsIncrements()) {
+		return c.checkpoints.CheckResidentState(committed.CountAccounts())
+	}
+	return c.checkpoints.CheckResidentState(uint64(c.state.CountResidentAccounts() + c.state.CountPinnedRecords()))
+}
+
+// advancePreload reads the next absent accounts if all accounts fit in memory, so that a restart slows later blocks only briefly.
+func (c *Chain) advancePreload(now time.Time) {
+	m := &c.maintenance
+	if !m.preload.isIdle(now) {
+		return
+	}
+	if c.genesisScratch != nil && c.accounts != nil && len(c.served) == 0 {
+		c.genesisScratch.Delete()
+		c.genesisScratch = nil
+	}
+	if c.state.NeedsPreload() {
+		preload := c.state.BeginPreload(c.config.CoreCount - 1)
+		c.runTask(&m.preload, "read accounts", func() error {
+			preload.Read()
+			return nil
+		}, func(error) { preload.Install() })
+	}
 }

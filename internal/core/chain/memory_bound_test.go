@@ -89,7 +89,7 @@ func TestServedSnapshotFreesWhatItHasServedAndEndsAtItsLimit(t *testing.T) {
 
 func TestMemoryLimitLowersTheResidentAccounts(t *testing.T) {
 	const mebibyte = 1 << 20
-	for limitBytes, expected := range map[uint64]int{0: 1 << 17, 1024 * mebibyte: 1_310_714, 2048 * mebibyte: 1 << 21} {
+	for limitBytes, expected := range map[uint64]int{0: 1 << 17, 1024 * mebibyte: 1_677_712, 16384 * mebibyte: 41_943_031} {
 		node := chaintest.NewNode(t, buildPagedReference(t, 0), chain.Config{GetMemoryLimit: func() uint64 { return limitBytes }})
 		require.Equal(t, expected, node.GetResidentLimit())
 	}

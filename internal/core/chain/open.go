@@ -25,8 +25,12 @@ func (c *Chain) setPagedCheckpoint(paged *checkpoint.Paged) {
 	c.accounts = paged
 }
 
-// openState is LoadState, except that it leaves the accounts of an indexed checkpoint on disk.
+// openState is LoadState, except that it leaves the accounts of an indexed checkpoint, or of a large genesis, on disk.
 func (c *Chain) openState(stored checkpoint.Checkpoint) (state *ledger.State, snapshotBytes uint64, err error) {
+	if stored.ID == 0 {
+		state, c.genesisScratch, err = c.checkpoints.OpenGenesisState()
+		return state, 0, err
+	}
 	state, paged, snapshotBytes, err := c.checkpoints.OpenIndexedState(stored)
 	if err == nil && paged == nil {
 		return c.checkpoints.LoadState(stored)
@@ -59,7 +63,9 @@ func Open(config Config) (*Chain, error) {
 	if c.checkpoints.IsVerificationRequested() && len(c.damage.GetState().Damaged) == 0 {
 		c.checkpoints.ClearVerificationRequest()
 	}
-	c.state.PrepareMigration()
+	if c.genesisScratch == nil {
+		c.checkpoints.DeleteGenesisScratch()
+	}
 	return c, nil
 }
 
@@ -75,9 +81,12 @@ func OpenReadOnly(config Config) (*Chain, error) {
 }
 
 // ReleaseState frees the state of a read-only chain. State then returns nil.
-func (c *Chain) ReleaseState() { c.state, c.speculative = nil, nil }
+func (c *Chain) ReleaseState() {
+	c.genesisScratch.Delete()
+	c.state, c.speculative, c.genesisScratch = nil, nil, nil
+}
 
-// load builds a Chain from the files. It writes nothing.
+// load builds a Chain from the files. It writes only the accounts of a genesis that exceeds the memory limit.
 func load(config Config) (*Chain, error) {
 	config = config.applyDefaults()
 	c := &Chain{
@@ -107,7 +116,7 @@ func (c *Chain) createStores() {
 		ScratchDirectory: config.ScratchDirectory, IsReadOnly: config.isReadOnly, IsClosed: c.isClosed.Load,
 		GetMemoryLimit: config.GetMemoryLimit, ReservedBytes: config.ReservedBytes,
 		ResidentAccounts: config.Limits.ResidentAccounts, PinnedRecords: config.Limits.PinnedRecords,
-		CountAccounts: func() uint64 { return c.GetCommitted().CountAccounts() },
+		CountAccounts: c.countAccounts,
 	})
 }
 
@@ -133,7 +142,10 @@ func (c *Chain) recoverChain() error {
 		return err
 	}
 	c.maintenance.evictedEnd = stored.restart.replayPosition
-	return c.replayLogs(stored.restart.replayPosition)
+	if err = c.replayLogs(stored.restart.replayPosition); err == nil && !c.config.isReadOnly {
+		c.state.PrepareMigration()
+	}
+	return err
 }
 
 // loadRestartPoint returns the newest manifest whose checkpoint is intact, and its state. It sets c.saved to the

@@ -121,8 +121,8 @@ func (c *Chain) replayFinalization(certified *protocol.CertifiedHeader) (isFinal
 		return false, err
 	}
 	results, err := c.commitPath(path, &certified.Certificate)
-	if err == nil && c.accounts == nil { // No checkpoint is written before Open returns.
-		err = c.checkpoints.CheckResidentState(c.GetCommitted().CountAccounts())
+	if err == nil { // No checkpoint is written before Open returns.
+		err = c.checkUnwrittenState()
 	}
 	if c.config.OnReplay != nil {
 		for _, result := range results {

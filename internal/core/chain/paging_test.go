@@ -24,10 +24,15 @@ var pagingLimits = chain.Limits{CheckpointBlocks: 5, IncrementBytes: 1, Resident
 
 // buildPagedReference returns blockCount blocks that each modify other pages, and create an account.
 func buildPagedReference(t *testing.T, blockCount int) *ledgertest.Chain {
+	return buildSampleReference(t, blockCount, protocol.Version)
+}
+
+// buildSampleReference is buildPagedReference with sampleVersion in the nine blocks of a committed sample.
+func buildSampleReference(t *testing.T, blockCount int, sampleVersion protocol.FormatVersion) *ledgertest.Chain {
 	reference := ledgertest.NewNetwork(ledgertest.Options{AccountCount: pagedAccountCount, Balance: 1 << 40}).NewChain(t, 0)
 	for index := range blockCount {
-		if reference.Version = 0; index < 9 { // The blocks of the committed sample.
-			reference.Version = protocol.Version2
+		if reference.Version = 0; index < 9 && !sampleVersion.IsCurrent() {
+			reference.Version = sampleVersion
 		}
 		sender, validUntil := reference.GetAccount(37*index%pagedAccountCount), reference.State.Head().Header.Time.Add(time.Hour)
 		reference.AppendTransactions(
@@ -84,9 +89,17 @@ func TestDamagedAccountStopsTheNodeOnceAndIsReplaced(t *testing.T) {
 
 // Some segments of the sample are increments.
 func TestCommittedIndexedCheckpointOpensAndContinues(t *testing.T) {
-	const sampleDirectory = "testdata/chain-version3"
-	node := chaintest.NewNode(t, buildPagedReference(t, 12), chain.Config{Limits: pagingLimits})
-	if *shouldUpdateSample {
+	for sampleDirectory, version := range map[string]protocol.FormatVersion{
+		"testdata/chain-version3": protocol.Version2, "testdata/chain-version4": protocol.Version4,
+		"testdata/chain-version5": protocol.Version5,
+	} {
+		checkIndexedSample(t, sampleDirectory, version)
+	}
+}
+
+func checkIndexedSample(t *testing.T, sampleDirectory string, version protocol.FormatVersion) {
+	node := chaintest.NewNode(t, buildSampleReference(t, 12, version), chain.Config{Limits: pagingLimits})
+	if *shouldUpdateSample && version.IsCurrent() {
 		node.AdvanceTo(9)
 		require.NoError(t, node.Close())
 		require.NoError(t, os.RemoveAll(sampleDirectory))
@@ -101,6 +114,8 @@ func TestCommittedIndexedCheckpointOpensAndContinues(t *testing.T) {
 	node.AdvanceToTip()
 	node.RequireHistory()
 	requireAccounts(t, node)
+	require.NoError(t, node.Sync())
+	requireAccounts(t, node.LosePower())
 }
 
 func TestDamagedCheckpointIsNotTrustedAgainBeforeItIsReplaced(t *testing.T) {

@@ -2,12 +2,14 @@ package chain_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/chain/chaintest"
 	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/internal/storage/store/storetest"
 	"github.com/nalora/nalora/protocol"
@@ -58,8 +60,54 @@ func TestReceiptsAreRecomputedFromAnIndexedCheckpointWithoutLoadingIt(t *testing
 func TestGenesisBeyondTheMemoryLimitIsRefusedBeforeItIsRead(t *testing.T) {
 	config := chaintest.NewNode(t, newReference(t), chain.Config{}).Config
 	config.FS, config.LoadAllocations = storetest.NewDisk(), nil
-	config.GetMemoryLimit, config.CountAllocations = func() uint64 { return 1 << 30 }, func() uint64 { return 25_000_000 }
+	config.GetMemoryLimit, config.CountAllocations = func() uint64 { return 1 << 30 }, func() uint64 { return 50_000_000 }
 	_, err := chain.Open(config)
 	require.ErrorIs(t, err, chain.ErrMemoryLimit)
-	require.ErrorContains(t, err, "25000000 accounts")
+	require.ErrorContains(t, err, "50000000 accounts")
+}
+
+func TestGenesisBeyondTheResidentLimitStaysOnDiskUntilTheFirstCheckpoint(t *testing.T) {
+	const genesisDirectory = dataDirectory + "/genesis-accounts"
+	reference := ledgertest.NewNetwork(ledgertest.Options{AccountCount: 5000}).NewChain(t, 0)
+	for index := range 6 {
+		reference.AppendTransactions(reference.SignTransfer(reference.GetAccount(700*index), reference.GetAccount(1000*index+1).Address, 1))
+	}
+	node := chaintest.NewNode(t, reference, chain.Config{
+		Limits: chain.Limits{ResidentAccounts: 100}, CountAllocations: func() uint64 { return 5000 },
+	})
+	require.Less(t, node.State().CountResidentAccounts(), 100)
+	node = node.LosePower()
+	require.NotEmpty(t, storetest.ListFiles(t, node.Disk, genesisDirectory))
+	node.AdvanceToTip()
+	node.RunJobs()
+	require.NoError(t, node.Sync())
+	require.Empty(t, storetest.ListFiles(t, node.Disk, genesisDirectory))
+	node = node.LosePower()
+	require.Equal(t, reference.State.SumHoldings(), node.State().SumHoldings())
+
+	second, err := node.LoadGenesisState()
+	require.NoError(t, err)
+	defer second.Close()
+	for _, result := range reference.Results[1:] {
+		_, err := second.Replay(result.Block)
+		require.NoError(t, err)
+		second.Commit()
+		require.NoError(t, second.LimitMemory())
+		require.Less(t, second.CountResidentAccounts(), 200)
+	}
+}
+
+func TestAccountsThatFitInMemoryAreReadInTheBackgroundAfterARestart(t *testing.T) {
+	reference := ledgertest.NewNetwork(ledgertest.Options{AccountCount: 20_000}).NewChain(t, 0)
+	reference.AppendTransactions()
+	node := chaintest.NewNode(t, reference, chain.Config{Limits: chain.Limits{IncrementBytes: 1}})
+	node.AdvanceToTip()
+	for range 10 {
+		node.Now = node.Now.Add(time.Second)
+		node.RunJobs()
+	}
+	node = node.LosePower()
+	require.Less(t, node.State().CountResidentAccounts(), 100)
+	node.RunJobs()
+	require.EqualValues(t, node.GetCommitted().CountAccounts(), node.State().CountResidentAccounts())
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nalora/nalora/internal/core/ledger/accounts"
 	"github.com/nalora/nalora/internal/core/ledger/parallel"
+	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -51,12 +52,12 @@ func (d *checkpointDecoder) buildState(coreCount int, buildAccounts func() (*acc
 	if err := d.newest.version.VerifyVersion(len(d.genesis.Shards)); err != nil {
 		return nil, d.wrapError(err)
 	}
-	var state *State
+	var keys *recentkeys.Index
 	var table *accounts.Table
 	var keysErr, accountsErr error
 	parallel.Run(coreCount, func() { table, accountsErr = buildAccounts() }, func() {
 		if keysErr = d.decodeKeySegments(); keysErr == nil {
-			state = d.newest.newState(d.genesis, nil)
+			keys = d.newest.indexKeys(d.genesis)
 		}
 	})
 	if err := cmp.Or(keysErr, accountsErr); err != nil {
@@ -65,8 +66,7 @@ func (d *checkpointDecoder) buildState(coreCount int, buildAccounts func() (*acc
 	if tree := table.ComputeTree(); tree != d.header.Accounts {
 		return nil, d.wrapError(fmt.Errorf("its accounts have the root %s, expected %s", tree.Root, d.header.Accounts.Root))
 	}
-	state.accounts = table
-	return state, nil
+	return newState(d.genesis, new(d.newest.version), table, keys), nil
 }
 
 func (d *checkpointDecoder) decodeKeySegments() error {

@@ -3,14 +3,16 @@ package ledger
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 
 	"github.com/nalora/nalora/internal/core/ledger/accounts"
 	"github.com/nalora/nalora/internal/core/ledger/addressorder"
 	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
+	"github.com/nalora/nalora/internal/core/ledger/commitment"
 	"github.com/nalora/nalora/internal/core/ledger/paged"
+	"github.com/nalora/nalora/internal/core/ledger/pagestore"
 	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
 	"github.com/nalora/nalora/internal/core/ledger/recordstore"
+	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
@@ -25,12 +27,15 @@ type CheckpointEncoder struct {
 	stages                    []func() []byte
 	position, summaryPosition uint64
 
-	isIndexed   bool
+	records     pagestore.Encoder
 	nextChunk   int
-	nextIndex   int // The first modified record that has not been encoded, or the snapshot's size.
+	nextPage    int // The position in the view's pages of the first one that an increment has not encoded.
 	keySegments recentkeys.Queue
-	entries     paged.Array[accounts.PageEntry]
-	nextEntry   int
+
+	// entries ascends by page. It has one for each element of pageRoots, and more for a page that is split among chunks.
+	entries             paged.Array[pagestore.Entry]
+	pageRoots           []commitment.Roots
+	nextEntry, nextRoot int
 
 	runs           []addressorder.FrozenRun
 	order          *addressorder.StoredRun // The merged runs below nextOrderEntry.
@@ -59,25 +64,29 @@ func (s *State) EncodeSnapshot() *CheckpointEncoder {
 
 // EncodeIndexedSnapshot returns the records that start an indexed checkpoint at Committed, which must support increments.
 func (s *State) EncodeIndexedSnapshot() *CheckpointEncoder {
-	e := &CheckpointEncoder{snapshot: s.Snapshot(), keySegments: s.committedKeys, isIndexed: true, order: new(addressorder.StoredRun)}
-	e.runs = s.accounts.FreezeOrder(e.snapshot.size)
-	e.stages = append(e.stages, encodeOnce(e.snapshot.EncodeManifest), e.encodeChunk, e.encodeOrderEntries)
-	e.addSummaryStages(encodeOnce(func() []byte { return codec.Encode(e.order) }))
+	e := &CheckpointEncoder{snapshot: s.Snapshot(), keySegments: s.committedKeys, runs: s.accounts.FreezeOrder()}
+	e.stages, e.pageRoots = append(e.stages, encodeOnce(e.snapshot.EncodeManifest), e.encodeChunk), e.snapshot.view.Roots
+	e.addOrderAndSummaryStages()
 	return e
 }
 
-// EncodeIncrement returns the records that advance an indexed checkpoint from the version at which changes started to Committed.
-func (s *State) EncodeIncrement(changes *ChangeSet) *CheckpointEncoder {
-	e := &CheckpointEncoder{snapshot: s.takeSnapshot(slices.Clone(changes.Modified)), isIndexed: true, previousSize: changes.InitialSize}
-	e.nextIndex = e.snapshot.selected.FindNextIndex(0, e.snapshot.size)
+// EncodeIncrement returns the records that advance the indexed checkpoint of table, at whose version changes started, to Committed.
+func (s *State) EncodeIncrement(table *PageTable, changes *ChangeSet) *CheckpointEncoder {
+	view := s.accounts.NewIncrementView(table, changes.records)
+	e := &CheckpointEncoder{snapshot: s.newSnapshot(view), pageRoots: view.Roots, previousSize: changes.records.GetInitialSize()}
 	for _, segment := range s.committedKeys {
-		if !slices.ContainsFunc(changes.Queue, func(known recentkeys.Segment) bool { return known.Hash == segment.Hash }) {
+		if !changes.keySegments[segment.Hash] {
 			e.keySegments = append(e.keySegments, segment)
 		}
 	}
 	e.stages = append(e.stages, encodeOnce(e.snapshot.EncodeManifest), e.encodeModifiedRecords)
 	e.addSummaryStages(e.encodePrefixes)
 	return e
+}
+
+func (e *CheckpointEncoder) addOrderAndSummaryStages() {
+	e.order, e.stages = new(addressorder.StoredRun), append(e.stages, e.encodeOrderEntries)
+	e.addSummaryStages(encodeOnce(func() []byte { return codec.Encode(e.order) }))
 }
 
 func (e *CheckpointEncoder) addSummaryStages(encodeOrder func() []byte) {
@@ -116,53 +125,52 @@ func (e *CheckpointEncoder) encodeChunk() []byte {
 	if e.snapshot.ReleaseChunksBefore(e.nextChunk); e.nextChunk == len(chunks) {
 		return nil
 	}
+	e.snapshot.encodeAccounts(&chunks[e.nextChunk], &e.records)
 	e.nextChunk++
-	return e.snapshot.encodeAccounts(&chunks[e.nextChunk-1], e.encodeExtent)
+	return e.takeRecords()
 }
 
-// encodeExtent is spanCopy.encodeRecords, and also notes the extent's PageEntry.
-func (e *CheckpointEncoder) encodeExtent(records *spanCopy, firstIndex, recordMask uint32, c *codec.Codec) {
-	offset := len(c.Buffer())
-	if records.encodeRecords(firstIndex, recordMask, c); !e.isIndexed {
-		return
+// takeRecords returns the output of records, and keeps its entries.
+func (e *CheckpointEncoder) takeRecords() []byte {
+	count := e.entries.Len()
+	e.entries.Resize(count + len(e.records.Entries))
+	for offset, entry := range e.records.Entries {
+		entry.Position += e.position
+		*e.entries.GetElement(uint32(count + offset)) = entry
 	}
-	entry := accounts.PageEntry{Root: records.computePageRoot(firstIndex / recordstore.RecordsPerPage), Extent: accounts.Extent{
-		Position: e.position + uint64(offset), ByteCount: uint32(len(c.Buffer()) - offset), RecordMask: recordMask,
-		PageIndex: (uint32(records.FirstLeaf) + firstIndex) / recordstore.RecordsPerPage,
-	}}
-	for ; recordMask != 0 && !entry.HasLargeRecord; recordMask &= recordMask - 1 {
-		index := int(firstIndex) + bits.TrailingZeros32(recordMask)
-		entry.HasLargeRecord = estimateChunkBytes(&records.Store, index, index+1) > maxRecordBytes
-	}
-	e.entries.Resize(e.entries.Len() + 1)
-	*e.entries.GetElement(uint32(e.entries.Len() - 1)) = entry
+	return e.records.Output.Buffer()
 }
 
 // encodeModifiedRecords returns the input of modifiedRecords for the remaining pages of one span, or for MaxChunkBytes of them.
 func (e *CheckpointEncoder) encodeModifiedRecords() []byte {
-	if e.nextIndex == e.snapshot.size {
+	view := e.snapshot.view
+	if e.nextPage == len(view.Pages) {
 		return nil
 	}
-	span := uint64(e.nextIndex / spanSize)
-	records := e.snapshot.copySpan(int(span), copyAllPages)
-	defer spanPool.Put(records)
-	var c codec.Codec
-	c.Tag(checkpointio.TagModifiedRecords)
-	c.Varint(&span)
-	for e.nextIndex < records.FirstLeaf+records.Size && len(c.Buffer()) < MaxChunkBytes {
-		begin := e.nextIndex - e.nextIndex%recordstore.RecordsPerPage
-		end, pageOffset := min(begin+recordstore.RecordsPerPage, e.snapshot.size), uint8(begin%spanSize/recordstore.RecordsPerPage)
-		recordMask := e.snapshot.selected.GetPageMask(uint32(begin/recordstore.RecordsPerPage)) & (1<<(end-begin) - 1)
-		c.Uint8(&pageOffset)
-		checkpointio.CodeUint32(&c, &recordMask)
-		e.encodeExtent(records, uint32(begin%spanSize), recordMask, &c)
-		if firstCreated := max(begin, e.previousSize); firstCreated < end {
-			e.prefixes = append(e.prefixes, make([]uint64, end-firstCreated)...)
-			records.ComputePrefixes(e.prefixes[firstCreated-e.previousSize:], firstCreated%spanSize)
+	span, pages, recordCount := uint64(view.Pages[e.nextPage]/accounts.PagesPerSpan), view.Pages[e.nextPage:], 0
+	for position, pageIndex := range pages {
+		if uint64(pageIndex/accounts.PagesPerSpan) != span {
+			pages = pages[:position]
+			break
 		}
-		e.nextIndex = e.snapshot.selected.FindNextIndex(end, e.snapshot.size)
+		recordCount += bits.OnesCount32(view.GetRecordMask(pageIndex))
 	}
-	return c.Buffer()
+	view.VisitSpan(int(span), accounts.CopyRecords, func(records *recordstore.Store) {
+		e.records.Reset(records, true, recordCount)
+		c := &e.records.Output
+		c.Tag(checkpointio.TagModifiedRecords)
+		for c.Varint(&span); len(pages) > 0 && len(c.Buffer()) < MaxChunkBytes; pages, e.nextPage = pages[1:], e.nextPage+1 {
+			pageOffset, recordMask := uint8(pages[0]%accounts.PagesPerSpan), view.GetRecordMask(pages[0])
+			c.Reset(binary.BigEndian.AppendUint32(append(c.Buffer(), pageOffset), recordMask))
+			e.records.EncodeExtent(int(pageOffset)*pageLength, recordMask)
+			begin := int(pages[0]) * pageLength
+			if firstCreated, end := max(begin, e.previousSize), min(begin+pageLength, view.Size); firstCreated < end {
+				e.prefixes = append(e.prefixes, make([]uint64, end-firstCreated)...)
+				records.ComputePrefixes(e.prefixes[firstCreated-e.previousSize:], firstCreated%spanSize)
+			}
+		}
+	})
+	return e.takeRecords()
 }
 
 func (e *CheckpointEncoder) encodeOrderEntries() []byte {
@@ -193,13 +201,20 @@ func (e *CheckpointEncoder) encodePrefixes() []byte {
 }
 
 func (e *CheckpointEncoder) encodePageEntries() []byte {
-	if e.nextEntry == e.entries.Len() {
+	const maxEntryBytes = 88
+	count := min(e.entries.Len()-e.nextEntry, summaryRecordLength)
+	if count == 0 {
 		return nil
 	}
 	var c codec.Codec
-	c.Tag(checkpointio.TagPageEntries)
-	for end := min(e.entries.Len(), e.nextEntry+summaryRecordLength); e.nextEntry < end; e.nextEntry++ {
-		e.entries.GetElement(uint32(e.nextEntry)).Code(&c)
+	c.Reset(make([]byte, 0, (count+1)*maxEntryBytes))
+	c.ExtensibleTag(checkpointio.TagPageEntries, e.Version().Layout == protocol.LayoutSplit)
+	for end := e.nextEntry + count; e.nextEntry < end; e.nextEntry++ {
+		entry := e.entries.GetElement(uint32(e.nextEntry))
+		if e.nextEntry > 0 && e.entries.GetElement(uint32(e.nextEntry-1)).PageIndex != entry.PageIndex {
+			e.nextRoot++
+		}
+		c.Reset(entry.AppendEncoding(c.Buffer(), &e.pageRoots[e.nextRoot]))
 	}
 	return c.Buffer()
 }
@@ -216,14 +231,14 @@ func (m *modifiedRecords) Code(c *codec.Codec) {
 	if c.Varint(&m.span); m.store == nil {
 		c.SkipRest()
 	}
-	coder := recordstore.Coder{Store: m.store}
+	coder := recordstore.Coder{Store: m.store, HasBlinds: true}
 	for c.Err() == nil && len(c.Buffer()) > 0 {
 		var pageOffset uint8
 		var recordMask uint32
-		if c.Uint8(&pageOffset); pageOffset >= pagesPerSpan {
-			c.Failf("page %d is outside a span of %d pages", pageOffset, pagesPerSpan)
+		if c.Uint8(&pageOffset); pageOffset >= accounts.PagesPerSpan {
+			c.Failf("page %d is outside a span of %d pages", pageOffset, accounts.PagesPerSpan)
 		}
 		checkpointio.CodeUint32(c, &recordMask)
-		coder.CodeRecords(uint32(m.span*spanSize)+uint32(pageOffset)*recordstore.RecordsPerPage, recordMask, c)
+		coder.CodeRecords(uint32(m.span*spanSize)+uint32(pageOffset)*pageLength, recordMask, c)
 	}
 }

@@ -2,36 +2,24 @@ package ledger
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/nalora/nalora/internal/core/ledger/addressorder"
-	"github.com/nalora/nalora/internal/core/ledger/merkle"
+	"github.com/nalora/nalora/internal/core/ledger/commitment"
 	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
-
-// RecordWriter stores the records of a checkpoint in order.
-type RecordWriter interface {
-	// GetPosition returns the position at which WriteRecord stores the first byte of the next record.
-	GetPosition() uint64
-	WriteRecord(record []byte) error
-	// OpenStorage returns a reader of the records so far.
-	OpenStorage() (Storage, error)
-}
 
 // CheckpointImporter verifies an untrusted snapshot and writes it as an indexed checkpoint. It holds one span of accounts at a time,
 // and sorts the addresses in runs that it stores and then merges. It is not safe for concurrent use.
 type CheckpointImporter struct {
 	manifest  *manifest
 	writer    RecordWriter
-	encoder   CheckpointEncoder // Without a snapshot.
+	encoder   CheckpointEncoder // Its snapshot has only a version.
 	runLength int
 	nextChunk int
 
-	span     spanCopy
-	leaves   [spanSize]protocol.Hash // Of span.
-	prefixes []uint64                // Of the accounts after those in runs.
+	span     recordstore.Store
+	prefixes []uint64 // Of the accounts after those in runs.
 	runs     []*addressorder.StoredRun
 }
 
@@ -44,8 +32,8 @@ func NewCheckpointImporter(
 	if err != nil {
 		return nil, err
 	}
-	i := &CheckpointImporter{manifest: verified, writer: writer, runLength: runLength, encoder: CheckpointEncoder{isIndexed: true}}
-	i.span.Shard, i.span.IsBlinded = trustedHeader.Shard, true
+	i := &CheckpointImporter{manifest: verified, writer: writer, runLength: runLength}
+	i.encoder.snapshot, i.span.Shard = &Snapshot{version: &verified.version}, trustedHeader.Shard
 	return i, nil
 }
 
@@ -67,25 +55,28 @@ func (i *CheckpointImporter) AddChunk(index int, encoded []byte) error {
 		i.span.FirstLeaf = descriptor.firstIndex - descriptor.firstIndex%spanSize
 		i.span.GrowStore(descriptor.firstIndex%spanSize + 1<<descriptor.level)
 	}
-	if err := i.manifest.decodeChunk(index, encoded, &i.span.Store, i.leaves[:]); err != nil {
+	pageRoots, err := i.manifest.decodeChunk(index, encoded, &i.span)
+	if err != nil {
 		return err
 	}
 	if i.nextChunk++; descriptor == nil { // The summary holds the recent keys.
 		return nil
 	}
-	return i.writeAccounts(descriptor)
+	if end := i.span.Size; pageRoots == nil && (end%pageLength == 0 || i.nextChunk == len(i.manifest.chunks)) {
+		pageRoots = make([]commitment.Roots, 1) // The chunk completes a page.
+		commitment.Hasher{Store: &i.span, Layout: i.Version().Layout}.HashPages(pageRoots, (end-1)/pageLength, nil)
+	}
+	i.encoder.pageRoots = append(i.encoder.pageRoots, pageRoots...)
+	return i.writeAccounts(&chunk{&i.span, i.Version().Layout, descriptor})
 }
 
-func (i *CheckpointImporter) writeAccounts(descriptor *chunkDescriptor) error {
-	begin, end := descriptor.firstIndex%spanSize, i.span.Size
-	clear(i.span.pageRoots[:])
-	for offset := begin / recordstore.RecordsPerPage; offset < end/recordstore.RecordsPerPage; offset++ {
-		i.span.pageRoots[offset] = merkle.ComputeTreeInPlace(i.leaves[offset*recordstore.RecordsPerPage:][:recordstore.RecordsPerPage]).Root
-	}
+func (i *CheckpointImporter) writeAccounts(decoded *chunk) error {
 	i.encoder.position = i.writer.GetPosition()
-	if err := i.writer.WriteRecord(i.span.encodeChunk(descriptor, i.encoder.encodeExtent)); err != nil {
+	decoded.encodeRecords(&i.encoder.records)
+	if err := i.writer.WriteRecord(i.encoder.takeRecords()); err != nil {
 		return err
 	}
+	begin, end := decoded.getRange()
 	count := len(i.prefixes)
 	i.prefixes = append(i.prefixes, make([]uint64, end-begin)...)
 	i.span.ComputePrefixes(i.prefixes[count:], begin)
@@ -94,20 +85,12 @@ func (i *CheckpointImporter) writeAccounts(descriptor *chunkDescriptor) error {
 	}
 	run := new(addressorder.StoredRun)
 	i.runs = append(i.runs, run)
-	for entries := range slices.Chunk(i.takeSortedEntries(i.span.FirstLeaf+end), addressorder.OrderRecordLength) {
-		if err := i.writer.WriteRecord(run.AppendEntries(entries, i.writer.GetPosition())); err != nil {
-			return err
-		}
-	}
-	return nil
+	return run.WriteEntries(i.takeSortedEntries(i.span.FirstLeaf+end), i.writer)
 }
 
-// takeSortedEntries empties prefixes, whose last element belongs to the record before EndIndex.
+// takeSortedEntries empties prefixes, whose last element belongs to the record before endIndex.
 func (i *CheckpointImporter) takeSortedEntries(endIndex int) []addressorder.Entry {
-	entries := addressorder.SortPrefixes(i.prefixes, 1)
-	for position := range entries {
-		entries[position].Index += uint32(endIndex - len(entries))
-	}
+	entries := addressorder.SortPrefixesFrom(endIndex-len(i.prefixes), i.prefixes)
 	i.prefixes = i.prefixes[:0]
 	return entries
 }
@@ -132,9 +115,8 @@ func (i *CheckpointImporter) finishWithStorage(storage Storage) (err error) {
 		e.runs = append(e.runs, addressorder.FrozenRun{Run: run})
 	}
 	e.runs = append(e.runs, addressorder.FrozenRun{Run: addressorder.SliceRun(i.takeSortedEntries(i.Version().CountRecords()))})
-	e.order, e.keySegments, e.stages = new(addressorder.StoredRun), i.manifest.keyQueue, append(e.stages, e.encodeOrderEntries)
-	e.addSummaryStages(encodeOnce(func() []byte { return codec.Encode(e.order) }))
-	for err == nil {
+	e.keySegments = i.manifest.keyQueue
+	for e.addOrderAndSummaryStages(); err == nil; {
 		record := e.EncodeRecord(i.writer.GetPosition())
 		if record == nil {
 			break

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/nalora/nalora/internal/core/ledger/accounts"
-	"github.com/nalora/nalora/internal/core/ledger/addressorder"
 	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
 	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
@@ -16,20 +15,19 @@ import (
 )
 
 // CheckpointLoader reads a whole checkpoint into memory. It takes the increments first and then the snapshot, so that it can
-// decode, update and hash each span while that is in the processor's cache. Unlike a Restorer, it verifies only the final state.
+// decode and update each span while that is in the processor's cache. Unlike a Restorer, it verifies only the final state.
 // Errors in the records wrap ErrInvalidSnapshot.
 type CheckpointLoader struct {
 	checkpointDecoder
 	coreCount int
 
-	snapshot  *manifest
-	nextChunk int // The index in snapshot.chunks of the next record.
+	increments [][]byte // Their records of accounts, until snapshot is set.
+	snapshot   *manifest
+	nextChunk  int // The index in snapshot.chunks of the next record.
 
 	store    recordstore.Store
 	spans    []pendingSpan
-	nextSpan int // The spans below it are in store, leaves and prefixes.
-	leaves   []protocol.Hash
-	prefixes []uint64
+	nextSpan int // The spans below it are in store.
 }
 
 // pendingSpan holds the records that write to one span, in order.
@@ -60,27 +58,48 @@ func (l *CheckpointLoader) AddIncrementRecord(record []byte) error {
 	case !hasDomain(record, checkpointio.TagModifiedRecords):
 		return nil
 	}
-	var modified modifiedRecords
-	if err := codec.Decode(record, &modified); err != nil {
-		return l.wrapError(err)
+	l.increments = append(l.increments, record)
+	return nil
+}
+
+func (l *CheckpointLoader) decodeManifest(record []byte) (*manifest, error) {
+	decoded := &manifest{version: Version{Header: l.header}}
+	return decoded, codec.Decode(record, decoded)
+}
+
+// beginSnapshot decodes the snapshot's manifest, sizes the state by the newest one, and distributes the increments among the spans.
+func (l *CheckpointLoader) beginSnapshot(record []byte) (err error) {
+	if l.snapshot, err = l.decodeManifest(record); err != nil {
+		return err
+	} else if l.newest == nil {
+		l.setNewestManifest(l.snapshot)
 	}
-	if modified.span >= uint64(len(l.spans)) {
-		return l.wrapError(fmt.Errorf("span %d is outside the state of %d records", modified.span, l.store.Size))
+	size := l.newest.version.CountRecords()
+	l.store, l.spans = recordstore.Store{Shard: l.header.Shard, Size: size}, make([]pendingSpan, (size+spanSize-1)/spanSize)
+	if frontier, err := l.snapshot.assignChunkOffsets(); err != nil || frontier.CountRecords() > size {
+		return errors.Join(fmt.Errorf("its chunks do not fit a state of %d records", size), err)
 	}
-	l.spans[modified.span].increments = append(l.spans[modified.span].increments, record)
+	for _, increment := range l.increments {
+		var modified modifiedRecords
+		if err := codec.Decode(increment, &modified); err != nil {
+			return err
+		} else if modified.span >= uint64(len(l.spans)) {
+			return fmt.Errorf("span %d is outside the state of %d records", modified.span, size)
+		}
+		l.spans[modified.span].increments = append(l.spans[modified.span].increments, increment)
+	}
+	l.increments = nil
 	return nil
 }
 
 // AddSnapshotRecords reads the next records of the snapshot, and retains some.
-func (l *CheckpointLoader) AddSnapshotRecords(records [][]byte) (err error) {
+func (l *CheckpointLoader) AddSnapshotRecords(records [][]byte) error {
 	endSpan := l.nextSpan
 	for _, record := range records {
 		switch {
 		case l.snapshot == nil:
-			if l.snapshot, err = l.decodeManifest(record); err != nil {
+			if err := l.beginSnapshot(record); err != nil {
 				return l.wrapError(err)
-			} else if l.newest == nil {
-				l.setNewestManifest(l.snapshot)
 			}
 		case l.nextChunk < len(l.snapshot.chunks) && !hasDomain(record, checkpointio.TagOrderEntries):
 			descriptor := &l.snapshot.chunks[l.nextChunk]
@@ -93,22 +112,6 @@ func (l *CheckpointLoader) AddSnapshotRecords(records [][]byte) (err error) {
 		}
 	}
 	return l.loadSpans(endSpan)
-}
-
-// decodeManifest sizes the state by the version of the first manifest that it decodes.
-func (l *CheckpointLoader) decodeManifest(record []byte) (*manifest, error) {
-	decoded := &manifest{version: Version{Header: l.header}}
-	if err := codec.Decode(record, decoded); err != nil {
-		return nil, err
-	}
-	if size := decoded.version.CountRecords(); l.spans == nil {
-		l.store = recordstore.Store{Shard: l.header.Shard, IsBlinded: !decoded.version.IsVersion1(), Size: size}
-		l.spans, l.leaves, l.prefixes = make([]pendingSpan, (size+spanSize-1)/spanSize), make([]protocol.Hash, size), make([]uint64, size)
-	}
-	if frontier, err := decoded.placeChunks(); err != nil || frontier.Size > uint64(l.store.Size) {
-		return nil, errors.Join(fmt.Errorf("its chunks do not fit a state of %d records", l.store.Size), err)
-	}
-	return decoded, nil
 }
 
 // loadSpans loads the spans up to endSpan. They share no page, so they load concurrently. The pages are allocated this late
@@ -125,7 +128,7 @@ func (l *CheckpointLoader) loadSpan(span int) error {
 	pending := l.spans[span]
 	l.spans[span] = pendingSpan{}
 	for index, record := range pending.chunks {
-		if err := codec.Decode(record, &chunk{&l.store, pending.descriptors[index]}); err != nil {
+		if err := codec.Decode(record, &chunk{&l.store, l.snapshot.version.Layout, pending.descriptors[index]}); err != nil {
 			return err
 		}
 	}
@@ -134,9 +137,6 @@ func (l *CheckpointLoader) loadSpan(span int) error {
 			return err
 		}
 	}
-	begin, end := span*spanSize, min(l.store.Size, (span+1)*spanSize)
-	l.store.HashRange(l.leaves[begin:end], begin)
-	l.store.ComputePrefixes(l.prefixes[begin:end], begin)
 	return nil
 }
 
@@ -149,7 +149,6 @@ func (l *CheckpointLoader) Finish() (*State, error) {
 		return nil, err
 	}
 	return l.buildState(l.coreCount, func() (*accounts.Table, error) {
-		return accounts.NewTable(l.store, l.leaves, l.coreCount,
-			func() []addressorder.Entry { return addressorder.SortPrefixes(l.prefixes, l.coreCount) }), nil
+		return accounts.NewTable(l.store, l.newest.version.Layout, l.coreCount), nil
 	})
 }

@@ -4,14 +4,13 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"math"
 
 	"github.com/nalora/nalora/internal/core/ledger/accounts"
 	"github.com/nalora/nalora/internal/core/ledger/addressorder"
 	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
-	"github.com/nalora/nalora/internal/core/ledger/merkle"
-	"github.com/nalora/nalora/internal/core/ledger/parallel"
+	"github.com/nalora/nalora/internal/core/ledger/commitment"
+	"github.com/nalora/nalora/internal/core/ledger/pagestore"
 	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
 	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
@@ -35,7 +34,7 @@ type CheckpointOpener struct {
 	checkpointDecoder
 	table     *PageTable
 	order     *addressorder.StoredRun
-	pageRoots []protocol.Hash
+	pageRoots []commitment.Roots
 	prefixes  []uint64 // Of the accounts that the increments have created.
 }
 
@@ -53,7 +52,7 @@ func NewCheckpointOpener(
 	}
 	o.setNewestManifest(newest)
 	o.table.GrowTable(newest.version.CountRecords())
-	o.order, o.pageRoots = new(addressorder.StoredRun), make([]protocol.Hash, recordstore.CountPages(o.table.Size))
+	o.order, o.pageRoots = new(addressorder.StoredRun), make([]commitment.Roots, recordstore.CountPages(o.table.Size))
 	return o, nil
 }
 
@@ -87,78 +86,41 @@ type pageEntryDecoder CheckpointOpener
 
 // Code implements codec.Value, only for decoding.
 func (d *pageEntryDecoder) Code(c *codec.Codec) {
-	var entry accounts.PageEntry
-	for c.Tag(checkpointio.TagPageEntries); c.Err() == nil && len(c.Buffer()) > 0; {
-		if entry.Code(c); uint64(entry.PageIndex) >= uint64(len(d.pageRoots)) ||
-			entry.ByteCount > recordstore.RecordsPerPage*MaxChunkBytes {
+	c.ExtensibleTag(checkpointio.TagPageEntries, false)
+	var entry pagestore.Entry
+	var roots commitment.Roots
+	for rest, err := c.Buffer(), c.Err(); len(rest) > 0 && err == nil; {
+		switch rest, err = entry.Decode(rest, &roots); {
+		case err != nil:
+			c.Failf("%w", err)
+		case uint64(entry.PageIndex) >= uint64(len(d.pageRoots)) || entry.ByteCount > pageLength*MaxChunkBytes:
 			c.Failf("extent of %d bytes of page %d does not fit a state of %d pages", entry.ByteCount, entry.PageIndex, len(d.pageRoots))
 			return
+		default:
+			d.table.AddEntry(&entry)
+			stored := &d.pageRoots[entry.PageIndex]
+			if stored.Accounts = roots.Accounts; !roots.Links.IsZero() {
+				stored.Links = roots.Links
+			}
 		}
-		d.table.AddEntry(&entry)
-		d.pageRoots[entry.PageIndex] = entry.Root
 	}
+	c.SkipRest()
 }
 
 // Finish verifies the roots of all pages against the trusted header, on at most coreCount cores. It returns the state, and the
 // page table that the state uses. With shouldReadAll it also verifies everything that the state can later read.
 func (o *CheckpointOpener) Finish(coreCount int, shouldReadAll bool) (*State, *PageTable, error) {
-	o.table.SetOrder(o.order)
-	size := o.table.Size
-	if size == 0 || o.table.Order.EndIndex+len(o.prefixes) != size || len(o.order.Blocks) != len(o.order.FirstEntries) {
+	if o.table.SetOrder(o.order); o.table.Size == 0 || o.table.Order.EndIndex+len(o.prefixes) != o.table.Size {
 		return nil, nil, o.wrapError(errors.New("its address order is incomplete"))
 	}
-	state, err := o.buildState(coreCount, func() (*accounts.Table, error) { return o.buildAccounts(coreCount) })
+	state, err := o.buildState(coreCount, func() (*accounts.Table, error) {
+		return accounts.OpenTable(o.header.Shard, o.newest.version.Layout, o.table, o.pageRoots, o.prefixes)
+	})
 	if err == nil && shouldReadAll {
-		err = o.readAll(state.accounts, coreCount)
+		err = cmp.Or(state.accounts.VerifyPages(coreCount), o.order.VerifyBlocks())
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	changes := state.TrackChanges()
-	defer changes.Release()
-	state.UsePageTable(o.table, changes)
 	return state, o.table, nil
-}
-
-func (o *CheckpointOpener) buildAccounts(coreCount int) (*accounts.Table, error) {
-	size, pageCount := o.table.Size, len(o.pageRoots)
-	t := &accounts.Table{
-		Store: recordstore.Store{
-			Shard: o.header.Shard, IsBlinded: true, Size: size,
-			Pages: make([]*recordstore.Page, pageCount), Extensions: make([]*recordstore.ExtensionPage, pageCount),
-		},
-		Index: accounts.NewAccountIndex(new(recordstore.Store), 1), Tree: merkle.NewTreeOfRoots(size, o.pageRoots),
-		Pager: accounts.Pager{Table: o.table, AbsentCount: pageCount},
-	}
-	created := addressorder.SortPrefixes(o.prefixes, coreCount)
-	for position := range created {
-		created[position].Index += uint32(o.table.Order.EndIndex)
-	}
-	t.Order = addressorder.NewOrder(created, size)
-	t.DirtySet.GrowSet(size)
-	for _, pageIndex := range [...]int{0, size / recordstore.RecordsPerPage} {
-		if pageIndex < pageCount && t.Pages[pageIndex] == nil {
-			read := t.PrepareRead(uint32(pageIndex))
-			if err := read.ReadPage(); err != nil {
-				return nil, fmt.Errorf("page %d of the accounts: %w", pageIndex, err)
-			}
-			t.InstallPage(read)
-		}
-	}
-	return t, nil
-}
-
-func (o *CheckpointOpener) readAll(accounts *accounts.Table, coreCount int) error {
-	const rangeLength = 1024
-	errs := make([]error, len(accounts.Pages)/rangeLength+1)
-	parallel.RunRanges(coreCount, len(accounts.Pages), rangeLength, func(begin, end int) {
-		err := &errs[begin/rangeLength]
-		for index := begin; index < end && *err == nil; index++ {
-			// There are no more blocks than pages.
-			if *err = accounts.PrepareRead(uint32(index)).ReadPage(); *err == nil && index < len(o.order.Blocks) {
-				_, *err = o.order.ReadBlock(index, new([]byte))
-			}
-		}
-	})
-	return cmp.Or(errs...)
 }

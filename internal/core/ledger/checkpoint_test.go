@@ -95,7 +95,7 @@ func (b *checkpointBuilder) beginRecords(state *ledger.State) {
 		b.beginSnapshot(state)
 		return
 	}
-	b.encoder = state.EncodeIncrement(b.changes)
+	b.encoder = state.EncodeIncrement(b.table, b.changes)
 	b.changes.Release()
 	b.changes, b.isUnfinished = state.TrackChanges(), true
 }

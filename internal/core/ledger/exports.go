@@ -4,6 +4,7 @@ import (
 	"github.com/nalora/nalora/internal/core/ledger/accounts"
 	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
 	"github.com/nalora/nalora/internal/core/ledger/execution"
+	"github.com/nalora/nalora/internal/core/ledger/pagestore"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -11,12 +12,13 @@ import (
 //
 //nolint:revive // See above.
 type (
-	Version   = execution.Version
-	Result    = execution.Result
-	Skip      = execution.Skip
-	ChangeSet = accounts.ChangeSet
-	PageTable = accounts.PageTable
-	Storage   = checkpointio.Storage
+	Version      = execution.Version
+	Result       = execution.Result
+	Skip         = execution.Skip
+	Preload      = accounts.Preload
+	RecordWriter = checkpointio.RecordWriter
+	PageTable    = pagestore.Table
+	Storage      = checkpointio.Storage
 )
 
 // MaxChunkBytes bounds the encoding of one snapshot chunk.
@@ -52,7 +54,7 @@ var (
 func CatchUnreadableState(run func() error) error { return checkpointio.CatchUnreadableState(run) }
 
 // NewPageTable returns the empty table of the checkpoint in storage.
-func NewPageTable(storage Storage) *PageTable { return accounts.NewPageTable(storage) }
+func NewPageTable(storage Storage) *PageTable { return pagestore.NewTable(storage) }
 
 // CountCredits returns the number of entries in the slices of body.
 func CountCredits(body *protocol.Body) int { return execution.CountCredits(body) }

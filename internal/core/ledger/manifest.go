@@ -4,11 +4,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/nalora/nalora/internal/core/ledger/accounts"
 	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
+	"github.com/nalora/nalora/internal/core/ledger/commitment"
 	"github.com/nalora/nalora/internal/core/ledger/execution"
 	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
-	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -18,15 +17,15 @@ var (
 	tagChunk    = codec.Tag{Domain: "LK", Version: 1}
 )
 
-// chunkDescriptor names a perfect subtree of the state tree. Each chunk therefore verifies by itself.
+// chunkDescriptor names an aligned range of 1<<level records. Each chunk therefore verifies by itself.
 type chunkDescriptor struct {
 	level      uint8
-	root       protocol.Hash
+	roots      commitment.Roots
 	firstIndex int // Not encoded: the chunks are consecutive.
 }
 
 // manifest is everything in a snapshot except the accounts and the recent keys. The chunks of the accounts come
-// first, and then one chunk for each segment of Queue.
+// first, and then one chunk for each segment of keyQueue.
 type manifest struct {
 	version  Version
 	chunks   []chunkDescriptor
@@ -36,7 +35,8 @@ type manifest struct {
 // Code implements codec.Value.
 func (m *manifest) Code(c *codec.Codec) {
 	version := &m.version
-	isExtended := c.ExtensibleTag(tagManifest, !version.IsVersion1())
+	extensionCount := c.VersionedTag(tagManifest, version.Layout >= protocol.LayoutPaired, version.Layout >= protocol.LayoutSplit)
+	version.Layout = protocol.StateLayout(extensionCount)
 	version.Hash.Code(c)
 	codec.Optional(c, &version.Committee, (*protocol.Committee).Code)
 	codec.Optional(c, &version.Registry, (*protocol.Registry).Code)
@@ -53,9 +53,11 @@ func (m *manifest) Code(c *codec.Codec) {
 	})
 	codec.List(c, &m.chunks, checkpointio.MaxChunkCount, func(chunk *chunkDescriptor, c *codec.Codec) {
 		c.Uint8(&chunk.level)
-		chunk.root.Code(c)
+		if chunk.roots.Accounts.Code(c); version.Layout == protocol.LayoutSplit {
+			chunk.roots.Links.Code(c)
+		}
 	})
-	if !isExtended {
+	if version.Layout == protocol.LayoutPlain {
 		return
 	}
 	if m.keyQueue.Code(c); c.IsDecoding() {
@@ -64,52 +66,33 @@ func (m *manifest) Code(c *codec.Codec) {
 	version.Private.Secret.Code(c)
 }
 
-// placeChunks sets the first indexes of the chunks, and returns the tree that they form.
-func (m *manifest) placeChunks() (frontier protocol.Frontier, err error) {
+// assignChunkOffsets sets the first indexes of the chunks, and returns the tree that they form.
+func (m *manifest) assignChunkOffsets() (frontier commitment.Frontier, err error) {
 	for index := range m.chunks {
 		chunk := &m.chunks[index]
-		if chunk.level > checkpointio.MaxChunkLevel || frontier.Size%(1<<chunk.level) != 0 {
-			return frontier, fmt.Errorf("chunk %d of level %d is too large or not aligned at leaf %d", index, chunk.level, frontier.Size)
+		if chunk.level > checkpointio.MaxChunkLevel || frontier.CountRecords()%(1<<chunk.level) != 0 {
+			return frontier, fmt.Errorf("chunk %d of level %d is too large or not aligned at leaf %d", index, chunk.level,
+				frontier.CountRecords())
 		}
-		chunk.firstIndex = int(frontier.Size)
-		frontier.AppendSubtree(chunk.level, chunk.root, nil)
+		chunk.firstIndex = frontier.CountRecords()
+		frontier.AppendSubtree(chunk.level, chunk.roots)
 	}
 	return frontier, nil
 }
 
-// verifyChunks places the chunks, and checks that they partition the state tree.
+// verifyChunks assigns the offsets of the chunks, and checks that they partition the state tree.
 func (m *manifest) verifyChunks() error {
-	frontier, err := m.placeChunks()
+	frontier, err := m.assignChunkOffsets()
 	if err != nil {
 		return err
 	}
-	if tree := frontier.ComputeTree(); tree.Root != m.version.Header.Accounts.Root || int(tree.Size) != m.version.CountRecords() {
+	if frontier.ComputeTree(m.version.Layout) != m.version.Header.Accounts {
 		return errors.New("chunk roots do not match the header's state tree")
 	}
 	return nil
 }
 
-// newState returns the state that is committed at the manifest's version. The segments of Queue must have their keys.
-func (m *manifest) newState(genesis *protocol.Genesis, table *accounts.Table) *State {
-	return &State{
-		genesis: genesis, accounts: table, recentKeys: recentkeys.NewIndex(genesis, m.keyQueue),
-		committed: new(m.version), committedKeys: m.keyQueue,
-	}
-}
-
-// chunk is the records of one chunkDescriptor.
-type chunk struct {
-	store      *recordstore.Store
-	descriptor *chunkDescriptor
-}
-
-// Code implements codec.Value. It decodes a result of Snapshot.encodeAccounts into the store.
-func (k *chunk) Code(c *codec.Codec) {
-	if c.ExtensibleTag(tagChunk, k.store.IsBlinded) != k.store.IsBlinded {
-		c.Failf("chunk and manifest are of different versions")
-	}
-	coder := recordstore.Coder{Store: k.store}
-	for offset := 0; offset < 1<<k.descriptor.level && c.Err() == nil; offset++ {
-		coder.CodeRecord(uint32(k.descriptor.firstIndex-k.store.FirstLeaf+offset), c)
-	}
+// indexKeys returns the index of keyQueue, whose segments must have their keys.
+func (m *manifest) indexKeys(genesis *protocol.Genesis) *recentkeys.Index {
+	return recentkeys.NewIndex(genesis, m.keyQueue)
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"maps"
+	"math/bits"
 	"slices"
 
 	"github.com/nalora/nalora/protocol"
@@ -25,9 +26,9 @@ type model struct {
 	usedKeys       []modelKey
 	keyCapacity    int
 	forgottenCount int
-	isVersion1     bool
+	layout         protocol.StateLayout
 	secret         protocol.Hash
-	blinds         map[int]protocol.Hash // By leaf pair.
+	blinds         map[int]protocol.Hash // By record index.
 
 	blockTime protocol.Timestamp
 	receipts  []protocol.Receipt
@@ -46,7 +47,7 @@ func newModel(genesis *protocol.Genesis, shard protocol.ShardID, allocations pro
 		fee:           genesis.Parameters.Fee,
 		unionAccount:  genesis.Shards[shard].UnionAccount,
 		usedNonces:    map[protocol.Address][]uint64{},
-		keyCapacity:   int(genesis.RecentKeys), isVersion1: true, blinds: map[int]protocol.Hash{},
+		keyCapacity:   int(genesis.RecentKeys), blinds: map[int]protocol.Hash{},
 	}
 	for _, allocation := range allocations {
 		m.accounts = append(m.accounts, protocol.Account{Address: allocation.Address, Balance: allocation.Balance})
@@ -79,7 +80,7 @@ func computeWindowStart(highest uint64) uint64 {
 func (m *model) canExecute(transaction *protocol.Transaction) bool {
 	sender := m.findAccount(transaction.Sender)
 	if sender == nil || sender.Balance < m.computeFee(transaction) || m.isBlockedByControls(transaction) ||
-		(transaction.HasMaxFee && (m.isVersion1 || transaction.MaxFee < m.computeFee(transaction))) ||
+		(transaction.HasMaxFee && (m.layout == protocol.LayoutPlain || transaction.MaxFee < m.computeFee(transaction))) ||
 		(transaction.Kind.HasReference() && (transaction.Amount == 0 || transaction.Amount > protocol.MaxAmount)) {
 		return false
 	}
@@ -220,7 +221,7 @@ func (m *model) executeBlock(blockTime protocol.Timestamp, candidates *protocol.
 	next.blockTime = blockTime
 	next.receipts = []protocol.Receipt{}
 	next.blinds = maps.Clone(m.blinds)
-	if m.isVersion1 && candidates.Version != protocol.Version1 {
+	if next.layout = candidates.Version.GetRules().Layout; m.layout == protocol.LayoutPlain && next.layout != protocol.LayoutPlain {
 		next.migrate()
 	}
 	var fees uint64
@@ -252,7 +253,7 @@ func (m *model) migrate() {
 	for _, account := range m.accounts {
 		c.Reset(account.AppendHashInput(c.Buffer(), new(account.Nonces.Unused.ComputeHash())))
 	}
-	m.isVersion1, m.secret = false, sha256.Sum256(c.Buffer())
+	m.secret = sha256.Sum256(c.Buffer())
 	for index := range 1 + len(m.accounts) {
 		m.deriveBlind(index)
 	}
@@ -276,7 +277,7 @@ func (m *model) computeTree() protocol.Tree {
 	headHash := protocol.HashValue(&protocol.Address{Shard: m.shard})
 	for index, addressHash := range addressHashes {
 		link := protocol.AccountLink{AddressHash: addressHash, NextHash: sorted[slices.Index(sorted, addressHash)+1]}
-		if m.isVersion1 {
+		if m.layout == protocol.LayoutPlain {
 			leaves = append(leaves, protocol.HashChildren(protocol.HashValue(&link), accountHashes[index]))
 			continue
 		}
@@ -284,6 +285,14 @@ func (m *model) computeTree() protocol.Tree {
 		blinded.NextHash[16] = 1 // The record of a bank reference has no receipt, so its blind is zero.
 		leaves = append(leaves, protocol.HashChildren(protocol.HashValue(&blinded), accountHashes[index]),
 			protocol.HashChildren(protocol.HashValue(&link), protocol.Hash{}))
+	}
+	if m.layout == protocol.LayoutSplit {
+		split := make([]protocol.Hash, 1<<bits.Len(uint(len(m.accounts))))
+		for index := range addressHashes {
+			split[index] = leaves[2*index+1]
+			split = append(split, leaves[2*index])
+		}
+		leaves = split
 	}
 	return protocol.NewTree(leaves)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/protocol"
 )
 
 func listSnapshotParts(snapshot *ledger.Snapshot) [][]byte {
@@ -129,6 +130,47 @@ func TestFirstBlockAfterAStartReadsEachIncrementOnce(t *testing.T) {
 	require.Less(t, readCount, 2*pageCount+4*incrementCount, "a page needs its address and its extent in the snapshot")
 
 	separateCount := replayBlock(5000)
-	require.Greater(t, separateCount, 2*readCount, "each extent of a merged read that failed is read by itself")
+	require.Greater(t, separateCount, readCount+pageCount, "each extent of a merged read that failed is read by itself")
 	require.Zero(t, builder.storage.failureCount.Load())
+}
+
+func TestReadsOfAnAbsentAccountAreBoundedAfterAnyNumberOfIncrements(t *testing.T) {
+	for residentLimit, maxExtentCount := range map[int]int{1: 3, math.MaxInt32: 8} {
+		w := newWorkload(workloadOptions{accountCount: 3000, blockSize: 60})
+		builder, state := buildCheckpoint(t, w, 0)
+		state.SetResidentLimit(residentLimit)
+		for range 100 {
+			executeBody(t, state, w.makeBody(t))
+			builder.beginRecords(state)
+		}
+		storage := &countingStorage{memoryStorage: builder.storage, maxReadBytes: math.MaxInt}
+		opened, err := builder.openStorage(w.network.Genesis, storage, false)
+		require.NoError(t, err)
+		for _, allocation := range w.network.Allocations[0] {
+			storage.readCount = 0
+			expected, _ := state.GetAccount(allocation.Address)
+			account, _ := opened.GetAccount(allocation.Address)
+			require.Equal(t, expected, account)
+			require.LessOrEqual(t, storage.readCount, 2+maxExtentCount, "an address is in one block of the order, or at its end")
+		}
+	}
+}
+
+func TestPagedCheckpointOfVersion4ContinuesInVersion5(t *testing.T) {
+	w := newWorkload(workloadOptions{accountCount: 9000, blockSize: 100, version: protocol.Version4})
+	builder, resident := buildCheckpoint(t, w, 3)
+	w.version = protocol.Version5
+	for range 3 { // The first increment holds the new roots of all pages.
+		paged, err := builder.openState(w.network.Genesis, true)
+		require.NoError(t, err)
+		paged.SetResidentLimit(100)
+		paged.PrepareMigration()
+		require.Less(t, paged.CountResidentAccounts(), 200)
+		body := w.makeBody(t)
+		executeBody(t, paged, body)
+		executeBody(t, resident, body)
+		require.Equal(t, listSnapshotParts(resident.Snapshot()), listSnapshotParts(paged.Snapshot()))
+		builder.beginRecords(resident)
+	}
+	require.Equal(t, resident.Head().Hash, builder.loadState(t, w.network.Genesis, 2).Head().Hash)
 }

@@ -99,3 +99,20 @@ func TestChannelProofsDiscloseNoAmount(t *testing.T) {
 		require.Zero(t, proof.Channel.SentAmount+proof.Channel.ReceivedAmount)
 	}
 }
+
+func TestProofOfAbsenceChangesOnlyInTheRootOfAllAccounts(t *testing.T) {
+	const accountCount = 100
+	chain, _ := newChains(t, ledgertest.Options{AccountCount: accountCount})
+	chain.AppendTransactions()
+	expected := proveAccounts(t, chain, 4*accountCount)[accountCount:]
+	for index := range accountCount / 2 {
+		chain.AppendTransactions(chain.SignTransfer(chain.GetAccount(2*index), chain.GetAccount(2*index+1).Address, 1))
+	}
+	proofs := proveAccounts(t, chain, 4*accountCount)[accountCount:]
+	for index, proof := range proofs {
+		last := len(proof.Proof) - 1
+		require.Equal(t, proofs[0].Proof[len(proofs[0].Proof)-1], proof.Proof[last], "all proofs end with the same hash")
+		expected[index].Proof[last] = proof.Proof[last]
+		require.Equal(t, expected[index], proof)
+	}
+}

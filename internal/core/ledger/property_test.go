@@ -35,6 +35,7 @@ type modelMachine struct {
 	isFinal    map[protocol.Hash]bool
 	snapshots  []*ledger.Snapshot
 	checkpoint checkpointBuilder
+	preload    *ledger.Preload
 	// outcomeCounts counts the receipts of all runs by kind and by reason, and the skipped transactions by error.
 	outcomeCounts map[string]int
 }
@@ -110,11 +111,10 @@ func (m *modelMachine) executeBlock(t *rapid.T) {
 	for index := range candidates {
 		candidates[index] = m.drawTransaction(t, blockTime)
 	}
-	body := &protocol.Body{Transactions: candidates}
-	if m.models[len(m.models)-1].isVersion1 && rapid.Bool().Draw(t, "is version 1") {
-		body.Version = protocol.Version1
-	}
-	m.executeBody(t, blockTime, body)
+	// Half of the blocks keep an earlier layout, so that checkpoints and snapshots meet each migration.
+	layout, versions := m.models[len(m.models)-1].layout, []protocol.FormatVersion{protocol.Version1, protocol.Version4, protocol.Version}
+	version := versions[min(len(versions)-1, int(layout)+rapid.SampledFrom([]int{0, 0, 1, 2}).Draw(t, "layout step"))]
+	m.executeBody(t, blockTime, &protocol.Body{Transactions: candidates, Version: version})
 }
 
 func (m *modelMachine) executeBody(t *rapid.T, blockTime protocol.Timestamp, body *protocol.Body) {
@@ -199,6 +199,17 @@ func (m *modelMachine) openCheckpoint(t *rapid.T) {
 	}
 }
 
+// advancePreload installs the pages that an earlier step has read, or reads some.
+func (m *modelMachine) advancePreload(*rapid.T) {
+	if m.state.SetResidentLimit(1000); m.preload != nil {
+		m.preload.Install()
+		m.preload = nil
+	} else if m.state.NeedsPreload() {
+		m.preload = m.state.BeginPreload(1)
+		m.preload.Read()
+	}
+}
+
 func (m *modelMachine) checkHead(t *rapid.T) {
 	expected, header := m.models[len(m.models)-1], &m.state.Head().Header
 	require.Equal(t, expected.computeTree(), header.Accounts)
@@ -223,6 +234,12 @@ func checkAgainstModel(t *testing.T, options ledgertest.Options) (outcomeCounts 
 			models: []*model{newModel(network.Genesis, 0, network.Allocations[0])}, isFinal: map[protocol.Hash]bool{},
 			outcomeCounts: outcomeCounts,
 		}
+		if rapid.Bool().Draw(t, "is genesis paged") {
+			var err error
+			m.state, err = ledger.NewPagedState(network.Genesis, 0, network.Allocations[0], 1,
+				&checkpointBuilder{storage: new(memoryStorage)})
+			require.NoError(t, err)
+		}
 		if options.CanFreeze && rapid.IntRange(0, 3).Draw(t, "starts without quorums") < 3 {
 			m.commitQuorums(t)
 		}
@@ -239,6 +256,7 @@ func checkAgainstModel(t *testing.T, options ledgertest.Options) (outcomeCounts 
 			"replace checkpoint": func(*rapid.T) { m.checkpoint.beginSnapshot(m.state) },
 			"open checkpoint":    m.openCheckpoint,
 			"evict":              func(*rapid.T) { m.state.SetResidentLimit(1); m.follower.SetResidentLimit(1) },
+			"preload":            m.advancePreload,
 			"restore":            func(t *rapid.T) { m.follower = restoreSnapshot(t, network.Genesis, m.state.Snapshot()) },
 		})
 		for _, snapshot := range m.snapshots {

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/nalora/nalora/internal/core/ledger/accounts"
-	"github.com/nalora/nalora/internal/core/ledger/addressorder"
+	"github.com/nalora/nalora/internal/core/ledger/commitment"
 	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
 	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
@@ -18,7 +18,6 @@ type Restorer struct {
 	genesis  *protocol.Genesis
 	manifest *manifest
 	store    recordstore.Store
-	leaves   []protocol.Hash
 	hasChunk []bool
 }
 
@@ -30,9 +29,8 @@ func NewRestorer(genesis *protocol.Genesis, trustedHeader *protocol.Header, enco
 		return nil, err
 	}
 	r := &Restorer{genesis: genesis, manifest: verified, store: recordstore.Store{Shard: trustedHeader.Shard}}
-	r.store.IsBlinded = !verified.version.IsVersion1()
 	r.store.GrowStore(verified.version.CountRecords())
-	r.leaves, r.hasChunk = make([]protocol.Hash, r.store.Size), make([]bool, verified.countChunks())
+	r.hasChunk = make([]bool, verified.countChunks())
 	return r, nil
 }
 
@@ -78,28 +76,28 @@ func (r *Restorer) AddChunk(index int, encoded []byte) error {
 	if index >= 0 && index < len(r.hasChunk) && r.hasChunk[index] {
 		return nil
 	}
-	err := r.manifest.decodeChunk(index, encoded, &r.store, r.leaves)
+	_, err := r.manifest.decodeChunk(index, encoded, &r.store)
 	if err == nil {
 		r.hasChunk[index] = true
 	}
 	return err
 }
 
-// decodeChunk verifies the chunk at index. It decodes recent keys into m, and accounts into store and its leaves.
-func (m *manifest) decodeChunk(index int, encoded []byte, store *recordstore.Store, leaves []protocol.Hash) (err error) {
+// decodeChunk verifies the chunk at index. It decodes recent keys into m, and accounts into store, as chunk.decodeRecords does.
+func (m *manifest) decodeChunk(index int, encoded []byte, store *recordstore.Store) (pageRoots []commitment.Roots, err error) {
 	if index < 0 || index >= m.countChunks() || len(encoded) > MaxChunkBytes {
-		return fmt.Errorf("%w: chunk %d has %d bytes, expected an index below %d and at most %d bytes",
+		return nil, fmt.Errorf("%w: chunk %d has %d bytes, expected an index below %d and at most %d bytes",
 			ErrInvalidSnapshot, index, len(encoded), m.countChunks(), MaxChunkBytes)
 	}
 	if segmentIndex := index - len(m.chunks); segmentIndex >= 0 {
 		err = addKeySegment(&m.keyQueue[segmentIndex], encoded)
 	} else {
-		err = (&chunk{store, &m.chunks[index]}).decodeRecords(encoded, leaves)
+		pageRoots, err = (&chunk{store, m.version.Layout, &m.chunks[index]}).decodeRecords(encoded)
 	}
 	if err != nil {
-		return fmt.Errorf("%w: chunk %d: %w", ErrInvalidSnapshot, index, err)
+		return nil, fmt.Errorf("%w: chunk %d: %w", ErrInvalidSnapshot, index, err)
 	}
-	return nil
+	return pageRoots, nil
 }
 
 func addKeySegment(segment *recentkeys.Segment, encoded []byte) error {
@@ -109,31 +107,12 @@ func addKeySegment(segment *recentkeys.Segment, encoded []byte) error {
 	return codec.Decode(encoded, segment)
 }
 
-// decodeRecords overwrites the chunk's records in the store and in leaves, and verifies them.
-func (k *chunk) decodeRecords(encoded []byte, leaves []protocol.Hash) error {
-	firstIndex, count := k.descriptor.firstIndex-k.store.FirstLeaf, 1<<k.descriptor.level
-	err := codec.Decode(encoded, k)
-	if err == nil {
-		leaves = leaves[firstIndex:][:count]
-		k.store.HashRange(leaves, firstIndex)
-		if root := protocol.NewTree(leaves).Root; root != k.descriptor.root {
-			err = fmt.Errorf("its accounts have the root %s, expected %s", root, k.descriptor.root)
-		}
-	}
-	for offset := 0; err != nil && offset < count; offset++ { // This frees what an invalid chunk has allocated.
-		k.store.WriteAccount(uint32(firstIndex+offset), &protocol.Account{}, protocol.Hash{})
-	}
-	return err
-}
-
 // Finish returns the state, committed at the trusted header. It fails if a chunk is missing. The
 // Restorer must not be used after a success.
 func (r *Restorer) Finish() (*State, error) {
 	if index := slices.Index(r.hasChunk, false); index >= 0 {
 		return nil, fmt.Errorf("%w: chunk %d of %d is missing", ErrInvalidSnapshot, index, len(r.hasChunk))
 	}
-	prefixes := make([]uint64, r.store.Size)
-	r.store.ComputePrefixes(prefixes, 0)
-	table := accounts.NewTable(r.store, r.leaves, 1, func() []addressorder.Entry { return addressorder.SortPrefixes(prefixes, 1) })
-	return r.manifest.newState(r.genesis, table), nil
+	table := accounts.NewTable(r.store, r.manifest.version.Layout, 1)
+	return newState(r.genesis, new(r.manifest.version), table, r.manifest.indexKeys(r.genesis)), nil
 }

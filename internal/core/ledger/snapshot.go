@@ -1,14 +1,22 @@
 package ledger
 
 import (
-	"slices"
+	"math"
 	"sync"
 
 	"github.com/nalora/nalora/internal/core/ledger/accounts"
 	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
+	"github.com/nalora/nalora/internal/core/ledger/commitment"
+	"github.com/nalora/nalora/internal/core/ledger/merkle"
+	"github.com/nalora/nalora/internal/core/ledger/pagestore"
 	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
 	"github.com/nalora/nalora/internal/core/ledger/recordstore"
-	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	pageLength = recordstore.RecordsPerPage
+	spanSize   = accounts.SpanSize
 )
 
 // Snapshot is a committed state that stays readable while its State executes further blocks. It holds only
@@ -16,137 +24,106 @@ import (
 //
 // It is safe for concurrent use. Equal states give equal manifests and chunks.
 type Snapshot struct {
-	state     *State
-	version   *Version
-	keyQueue  recentkeys.Queue
-	size      int
-	spanRoots []protocol.Hash // Of the full spans.
-	// selected is nil, except in the snapshot of an increment, which holds only the pages of these records and has no chunks.
-	selected accounts.IndexSet
-
-	// The state's snapshotMutex guards the next group.
-	savedSet     accounts.IndexSet      // The records that are in savedRecords.
-	savedRecords []recordstore.UndoList // By span.
-	savedCount   int
-	// firstSpan is the oldest span that can still be read.
-	firstSpan int
+	view     *accounts.View // That of an increment has no chunks.
+	version  *Version
+	keyQueue recentkeys.Queue
 
 	describeOnce sync.Once
 	chunks       []chunkDescriptor
 }
 
-// Snapshot returns the state at Committed. It costs about as much as executing the speculative blocks again;
-// all encoding happens in the methods of the result.
-func (s *State) Snapshot() *Snapshot { return s.takeSnapshot(nil) }
+// Snapshot returns the state at Committed. It copies only the roots of the pages; all encoding happens in the methods of the result.
+func (s *State) Snapshot() *Snapshot { return s.newSnapshot(s.accounts.NewView()) }
 
-func (s *State) takeSnapshot(selected accounts.IndexSet) *Snapshot {
-	s.snapshotMutex.Lock()
-	defer s.snapshotMutex.Unlock()
-	size := s.committed.CountRecords()
-	snapshot := &Snapshot{
-		state: s, version: s.committed, keyQueue: s.committedKeys, size: size, selected: selected,
-		savedRecords: make([]recordstore.UndoList, size/spanSize+1),
-	}
-	snapshot.savedSet.GrowSet(size)
-	if selected == nil {
-		snapshot.spanRoots = s.readCommittedSpanRoots()
-	}
-	for index := range s.speculative {
-		snapshot.saveRecords(&s.speculative[index].Undo, 0)
-	}
-	s.snapshots = append(s.snapshots, snapshot)
-	return snapshot
-}
-
-// readCommittedSpanRoots takes the speculative blocks out of the state tree, reads it, and puts them back.
-func (s *State) readCommittedSpanRoots() []protocol.Hash {
-	roots := make([]protocol.Hash, s.committed.CountRecords()/spanSize)
-	if len(roots) == 0 {
-		return nil
-	}
-	swapBlock := func(index int) {
-		undo := &s.speculative[index].Undo
-		s.accounts.SwapRecords(undo, s.selectCoreCount(undo.Length))
-	}
-	for index := range slices.Backward(s.speculative) {
-		if swapBlock(index); s.speculative[index].IsMigration {
-			s.accounts.SwitchTree()
-		}
-	}
-	for span := range roots {
-		roots[span] = s.accounts.Tree.ReadNode(checkpointio.MaxChunkLevel, uint64(span))
-	}
-	for index := range s.speculative {
-		if s.speculative[index].IsMigration {
-			s.accounts.SwitchTree()
-		}
-		swapBlock(index)
-	}
-	return roots
-}
-
-// saveRecords keeps the earlier values of the records that a block is the first to modify, from firstPosition in undo on.
-func (s *Snapshot) saveRecords(undo *recordstore.UndoLog, firstPosition int) {
-	for entry := range undo.ListEntriesFrom(firstPosition) {
-		isHeld := int(entry.Index) < s.size && s.getSelectedMask(entry.Index/recordstore.RecordsPerPage) != 0
-		if span := int(entry.Index / spanSize); isHeld && span >= s.firstSpan && s.savedSet.InsertIndex(entry.Index) {
-			*s.savedRecords[span].AppendEntry() = *entry
-			s.savedCount += 1 + entry.Extension.GetWeight()
-		}
-	}
-}
-
-// saveForSnapshots gives every snapshot the entries that undo has gained since the previous call. It needs snapshotMutex.
-func (s *State) saveForSnapshots(undo *recordstore.UndoLog) {
-	for _, snapshot := range s.snapshots {
-		snapshot.saveRecords(undo, undo.SavedLength)
-	}
-	undo.SavedLength = undo.Length
-}
-
-// runUnlocked releases snapshotMutex in the middle of a block, while read runs. A block that mostly reads pages would otherwise
-// starve the checkpoint that frees its memory.
-func (s *State) runUnlocked(read func()) {
-	s.saveForSnapshots(&s.accounts.Undo)
-	s.snapshotMutex.Unlock()
-	defer s.snapshotMutex.Lock()
-	read()
+func (s *State) newSnapshot(view *accounts.View) *Snapshot {
+	return &Snapshot{view: view, version: s.committed, keyQueue: s.committedKeys}
 }
 
 // CountSavedRecords returns the number of records that stay in memory for the snapshot.
-func (s *Snapshot) CountSavedRecords() int {
-	s.state.snapshotMutex.Lock()
-	defer s.state.snapshotMutex.Unlock()
-	return s.savedCount
-}
+func (s *Snapshot) CountSavedRecords() int { return s.view.CountSavedRecords() }
 
 // Version returns the version that the snapshot holds.
 func (s *Snapshot) Version() *Version { return s.version }
 
 // ReleaseChunksBefore frees what only the chunks below index need. They must not be encoded afterwards.
 func (s *Snapshot) ReleaseChunksBefore(index int) {
-	endSpan := len(s.savedRecords)
+	endSpan := math.MaxInt
 	if chunks := s.listChunks(); index < len(chunks) {
 		endSpan = chunks[index].firstIndex / spanSize
 	}
-	s.state.snapshotMutex.Lock()
-	defer s.state.snapshotMutex.Unlock()
-	s.releaseSpans(endSpan)
+	s.view.ReleaseSpans(endSpan)
 }
 
 // Release ends the work that each block does for the snapshot. Only Version may be called afterwards.
-func (s *Snapshot) Release() {
-	s.state.snapshotMutex.Lock()
-	defer s.state.snapshotMutex.Unlock()
-	s.releaseSpans(len(s.savedRecords))
-	s.state.snapshots = slices.DeleteFunc(s.state.snapshots, func(other *Snapshot) bool { return other == s })
+func (s *Snapshot) Release() { s.view.Release() }
+
+// EncodeManifest returns the input of NewRestorer.
+func (s *Snapshot) EncodeManifest() []byte {
+	return codec.Encode(&manifest{version: *s.version, chunks: s.listChunks(), keyQueue: s.keyQueue})
 }
 
-func (s *Snapshot) releaseSpans(endSpan int) {
-	for ; s.firstSpan < endSpan; s.firstSpan++ {
-		for entry := range s.savedRecords[s.firstSpan].ListEntries() {
-			s.savedCount -= 1 + entry.Extension.GetWeight()
-		}
-		s.savedRecords[s.firstSpan].ReleasePages()
+// CountChunks returns the number of chunks.
+func (s *Snapshot) CountChunks() int { return len(s.listChunks()) + len(s.keyQueue) }
+
+// EncodeChunk returns the chunk at index, which must be less than CountChunks. It has at most MaxChunkBytes.
+func (s *Snapshot) EncodeChunk(index int) []byte {
+	if segmentIndex := index - len(s.listChunks()); segmentIndex >= 0 {
+		return codec.Encode(&s.keyQueue[segmentIndex])
 	}
+	var encoder pagestore.Encoder
+	s.encodeAccounts(&s.listChunks()[index], &encoder)
+	return encoder.Output.Buffer()
+}
+
+func (s *Snapshot) encodeAccounts(descriptor *chunkDescriptor, encoder *pagestore.Encoder) {
+	s.view.VisitSpan(descriptor.firstIndex/spanSize, accounts.CopyRecords, func(records *recordstore.Store) {
+		(&chunk{records, s.view.Layout, descriptor}).encodeRecords(encoder)
+	})
+}
+
+func (s *Snapshot) listChunks() []chunkDescriptor {
+	s.describeOnce.Do(func() {
+		for span := 0; s.view.Pages == nil && span*spanSize < s.view.Size; span++ {
+			s.describeSpan(span)
+		}
+	})
+	return s.chunks
+}
+
+// describeSpan appends the chunks of span. It reads records only if the span is not one chunk.
+func (s *Snapshot) describeSpan(span int) {
+	isOneChunk := false
+	s.view.VisitSpan(span, accounts.CopyExtensions, func(records *recordstore.Store) {
+		if isOneChunk = selectChunkLevel(records, 0) == checkpointio.MaxChunkLevel; isOneChunk {
+			s.describeChunks(records)
+		}
+	})
+	if !isOneChunk {
+		s.view.VisitSpan(span, accounts.CopyRecords, s.describeChunks)
+	}
+}
+
+func (s *Snapshot) describeChunks(records *recordstore.Store) {
+	for index := 0; index < records.Size; {
+		descriptor := chunkDescriptor{level: selectChunkLevel(records, index), firstIndex: records.FirstLeaf + index}
+		if descriptor.level >= merkle.PageLevel {
+			descriptor.roots = commitment.CombineRoots(s.view.Roots[descriptor.firstIndex/pageLength:][:1<<descriptor.level/pageLength])
+		} else {
+			descriptor.roots, _ = commitment.Hasher{Store: records, Layout: s.view.Layout}.HashSubtree(index, descriptor.level)
+		}
+		s.chunks = append(s.chunks, descriptor)
+		index += 1 << descriptor.level
+	}
+}
+
+// selectChunkLevel returns the level of the largest subtree at firstIndex that fits MaxChunkBytes. One
+// account always fits: its window holds at most NonceWindow/2 ranges.
+func selectChunkLevel(records *recordstore.Store, firstIndex int) uint8 {
+	for level := uint8(checkpointio.MaxChunkLevel); level > 0; level-- {
+		end := firstIndex + 1<<level
+		if firstIndex%(1<<level) == 0 && end <= records.Size && pagestore.EstimateBytes(records, firstIndex, end) < MaxChunkBytes {
+			return level
+		}
+	}
+	return 0
 }

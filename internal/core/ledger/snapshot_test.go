@@ -19,13 +19,16 @@ import (
 
 var shouldUpdateSamples = flag.Bool("update-samples", false, "rewrite the files in testdata/version2")
 
+// The releases of these versions have written the samples. Those of version 1 have a test of their own.
+var sampleVersions = []protocol.FormatVersion{protocol.Version2, protocol.Version4, protocol.Version5}
+
 var sampleOptions = ledgertest.Options{AccountCount: 3, Fee: 1, EpochDuration: time.Hour}
 
 // buildSampleChains returns two chains. The second has rejections, nonce gaps, rotated keys, payment keys, a
 // partly credited channel and a changed committee.
-func buildSampleChains(t require.TestingT) (source, chain *ledgertest.Chain) {
+func buildSampleChains(t require.TestingT, version protocol.FormatVersion) (source, chain *ledgertest.Chain) {
 	source, chain = newChains(t, sampleOptions)
-	source.Version, chain.Version = protocol.Version2, protocol.Version2
+	source.Version, chain.Version = version, version
 	sendTransfers(source, chain, 3)
 	source.CloseEpoch()
 	sendTransfers(source, chain, 2)
@@ -45,9 +48,9 @@ func buildSampleChains(t require.TestingT) (source, chain *ledgertest.Chain) {
 }
 
 // loadSample returns a committed file, after replacing it by current under -update-samples.
-func loadSample(t *testing.T, name string, current []byte) []byte {
-	path := filepath.Join("testdata", "version2", name)
-	if *shouldUpdateSamples {
+func loadSample(t *testing.T, version protocol.FormatVersion, name string, current []byte) []byte {
+	path := filepath.Join("testdata", fmt.Sprint("version", version), name)
+	if *shouldUpdateSamples && version.IsCurrent() {
 		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
 		require.NoError(t, os.WriteFile(path, current, 0o644))
 	}
@@ -58,22 +61,29 @@ func loadSample(t *testing.T, name string, current []byte) []byte {
 
 // Another process wrote the samples, so this also shows that execution depends on nothing in this one.
 func TestCommittedBlocksReplayAndTheirSnapshotRestores(t *testing.T) {
-	_, chain := buildSampleChains(t)
+	for _, version := range sampleVersions {
+		checkSamples(t, version)
+	}
+}
+
+func checkSamples(t *testing.T, version protocol.FormatVersion) {
+	_, chain := buildSampleChains(t, version)
 	state := chain.Network.NewState(t, 1)
 	for _, result := range chain.Results[1:] {
 		var block protocol.Block
-		require.NoError(t,
-			codec.Decode(loadSample(t, fmt.Sprintf("block-%d.bin", result.Block.Header.Height), codec.Encode(result.Block)), &block))
+		sample := loadSample(t, version, fmt.Sprintf("block-%d.bin", result.Block.Header.Height), codec.Encode(result.Block))
+		require.NoError(t, codec.Decode(sample, &block))
 		_, err := state.Replay(&block)
 		require.NoError(t, err)
 		state.Commit()
 	}
 	snapshot := state.Snapshot()
 	restorer, err := ledger.NewRestorer(chain.Network.Genesis, &state.Head().Header,
-		loadSample(t, "manifest.bin", snapshot.EncodeManifest()))
+		loadSample(t, version, "manifest.bin", snapshot.EncodeManifest()))
 	require.NoError(t, err)
 	for index := range restorer.CountChunks() {
-		require.NoError(t, restorer.AddChunk(index, loadSample(t, fmt.Sprintf("chunk-%d.bin", index), snapshot.EncodeChunk(index))))
+		sample := loadSample(t, version, fmt.Sprintf("chunk-%d.bin", index), snapshot.EncodeChunk(index))
+		require.NoError(t, restorer.AddChunk(index, sample))
 	}
 	chain.State, err = restorer.Finish()
 	require.NoError(t, err)
@@ -81,7 +91,13 @@ func TestCommittedBlocksReplayAndTheirSnapshotRestores(t *testing.T) {
 }
 
 func TestEveryAlteredSnapshotByteIsRefusedAndCanBeReplaced(t *testing.T) {
-	_, chain := buildSampleChains(t)
+	for _, version := range sampleVersions[1:] {
+		checkAlteredSnapshots(t, version)
+	}
+}
+
+func checkAlteredSnapshots(t *testing.T, version protocol.FormatVersion) {
+	_, chain := buildSampleChains(t, version)
 	snapshot, genesis := chain.State.Snapshot(), chain.Network.Genesis
 	header, manifest := &snapshot.Version().Header, snapshot.EncodeManifest()
 	for description, mutation := range codectest.ListMutations(manifest) {
@@ -182,7 +198,7 @@ func TestSnapshotOfSeveralSpansIsReadableWhileBlocksExecute(t *testing.T) {
 }
 
 func FuzzRestore(f *testing.F) {
-	_, chain := buildSampleChains(f)
+	_, chain := buildSampleChains(f, protocol.Version)
 	snapshot := chain.State.Snapshot()
 	f.Add(snapshot.EncodeManifest(), snapshot.EncodeChunk(0))
 	f.Fuzz(func(t *testing.T, manifest, chunk []byte) {

@@ -191,7 +191,7 @@ func TestNewStateChecksTheAllocations(t *testing.T) {
 
 // FuzzExecute decodes any body and executes it on a state with staking and handoff history.
 func FuzzExecute(f *testing.F) {
-	source, chain := buildSampleChains(f)
+	source, chain := buildSampleChains(f, protocol.Version)
 	sender, nodeKey := chain.GetAccount(0), chain.State.Head().Committee.Directory.NodeKeys[0]
 	body := protocol.Body{
 		Notices:      chain.SignAllReady(),

@@ -88,7 +88,7 @@ func newLaggingFixture(t *testing.T, changes ...func(*ledgertest.Options)) *fixt
 	require.NoError(t, err)
 	blocks, err := chain.Open(chain.Config{
 		FS: fileSystem, Directory: "chain", Genesis: network.Genesis, Executor: f.loop, Logger: logger,
-		LoadAllocations: func() (protocol.Allocations, error) { return network.Allocations[0], nil },
+		LoadAllocations: func() (protocol.AllocationReader, error) { return network.Allocations[0], nil },
 	})
 	require.NoError(t, err)
 	component := follower.New(time.Now(), follower.Config{

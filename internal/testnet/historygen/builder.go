@@ -42,7 +42,7 @@ func (b *shardBuilder) openChain(loadAllocations AllocationsLoader) (err error) 
 	b.nonces = map[protocol.Address]uint64{}
 	b.chain, err = chain.Open(chain.Config{
 		FS: b.fileSystem, Directory: chainDirectory, Genesis: b.plan.Genesis, Shard: b.shard, Executor: &b.executor,
-		LoadAllocations: func() (protocol.Allocations, error) { return loadAllocations(b.shard), nil },
+		LoadAllocations: func() (protocol.AllocationReader, error) { return loadAllocations(b.shard), nil },
 		// The only checkpoint becomes due with the last block.
 		Limits: chain.Limits{SegmentBytes: segmentBytes, CheckpointBlocks: uint64(len(b.epochs)), CheckpointBytes: math.MaxUint64},
 	})

@@ -55,7 +55,7 @@ func generateHistory(plan *historygen.Plan, network *ledgertest.Network, fileSys
 func openChain(t *testing.T, network *ledgertest.Network, fileSystem vfs.FS, directory string) (opened *chain.Chain, replayCount int) {
 	opened, err := chain.Open(chain.Config{
 		FS: fileSystem, Directory: directory, Genesis: network.Genesis, Shard: 1, Executor: new(peertest.Executor),
-		LoadAllocations: func() (protocol.Allocations, error) { return network.Allocations[1], nil },
+		LoadAllocations: func() (protocol.AllocationReader, error) { return network.Allocations[1], nil },
 		OnReplay:        func(*ledger.Result) { replayCount++ },
 	})
 	require.NoError(t, err)

@@ -39,7 +39,7 @@ func (s *shard) prepareForkProcedure(t *testing.T) protocol.Tree {
 	require.NoError(t, s.validators[0].process.replica.Chain().Sync())
 	abandoned, err := chain.OpenReadOnly(chain.Config{
 		FS: cloneDisk(s.validators[0].disk.memory, false), Directory: dataDirectory, Genesis: s.genesis, Shard: s.id,
-		LoadAllocations: func() (protocol.Allocations, error) { return s.allocations, nil },
+		LoadAllocations: func() (protocol.AllocationReader, error) { return s.allocations, nil },
 	})
 	require.NoError(t, err)
 	for _, h := range s.validators {

@@ -208,7 +208,7 @@ func (p *process) openReplica() (*replica.Replica, error) {
 	return replica.Open(h.getTime(), replica.Config{
 		Chain: chain.Config{
 			FS: fileSystem, Directory: dataDirectory, Genesis: s.genesis, Shard: s.id, Executor: p, Logger: logger,
-			LoadAllocations: func() (protocol.Allocations, error) { return s.allocations, nil },
+			LoadAllocations: func() (protocol.AllocationReader, error) { return s.allocations, nil },
 			Limits: chain.Limits{
 				SegmentBytes: segmentBytes, MirrorBytes: s.plan.getMirrorBytes(),
 				CheckpointBlocks: s.plan.checkpointBlocks, IncrementBytes: s.plan.getIncrementBytes(), ResidentOutboxPages: 1,

@@ -75,7 +75,7 @@ var mutations = []mutation{
 	},
 	{
 		"stale point unchecked", TagExactlyOnce, "internal/core/ledger/execution/authorization.go",
-		"transaction.KeyPoint < keyCount-a.RecentKeys.CountKeys(senderIndex)", "keyCount < 0",
+		"transaction.KeyPoint < keyCount-a.recentKeys.CountKeys(senderIndex)", "keyCount < 0",
 	},
 	{
 		"stale point off by one", TagExactlyOnce, "internal/core/ledger/execution/authorization.go",

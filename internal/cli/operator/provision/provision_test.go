@@ -154,9 +154,11 @@ func TestVersion1SamplesLoad(t *testing.T) {
 	loaded, err := genesis.Load("testdata/genesis-v1.json")
 	require.NoError(t, err)
 	require.Equal(t, identity.NodeKey, loaded.Shards[0].Validators[0].NodeKey)
-	allocations, err := genesis.LoadAllocations("testdata/allocations-v1.bin")
+	allocations, err := genesis.OpenAllocations("testdata/allocations-v1.bin")
 	require.NoError(t, err)
-	require.Equal(t, loaded.Shards[0].AllocationsHash, protocol.HashValue(&allocations))
+	rebuilt, err := genesis.BuildShard(protocol.Address{}, nil, allocations)
+	require.NoError(t, err)
+	require.Equal(t, loaded.Shards[0].AllocationsHash, rebuilt.AllocationsHash)
 
 	inventory, err := provision.LoadInventory("testdata/inventory-v1.toml")
 	require.NoError(t, err)

@@ -16,7 +16,7 @@ type Template struct {
 	directory   string
 	settings    *config.Node
 	genesis     *protocol.Genesis
-	allocations protocol.Allocations
+	allocations protocol.AllocationReader
 }
 
 // LoadTemplate reads the configuration at path, and the genesis and allocations that it names.
@@ -31,7 +31,7 @@ func LoadTemplate(path string) (_ *Template, err error) {
 	if template.genesis, err = genesis.Load(template.settings.Genesis); err != nil {
 		return nil, err
 	}
-	template.allocations, err = genesis.LoadAllocations(template.settings.Allocations)
+	template.allocations, err = genesis.OpenAllocations(template.settings.Allocations)
 	return template, err
 }
 

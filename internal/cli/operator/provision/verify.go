@@ -33,7 +33,7 @@ func VerifyNode(settings *config.Node) (*Verification, error) {
 		return nil, fmt.Errorf("%w %d: the genesis has %d shards", protocol.ErrUnknownShard, settings.Shard, len(loaded.Shards))
 	}
 	shard := &loaded.Shards[settings.Shard]
-	allocations, err := genesis.LoadAllocations(settings.Allocations)
+	allocations, err := genesis.OpenAllocations(settings.Allocations)
 	if err != nil {
 		return nil, err
 	}

@@ -33,7 +33,7 @@ func NewNode(t require.TestingT, reference *ledgertest.Chain, config chain.Confi
 	config.Directory = Directory
 	config.Genesis = reference.Network.Genesis
 	config.Shard = reference.Shard
-	config.LoadAllocations = func() (protocol.Allocations, error) { return reference.Network.Allocations[reference.Shard], nil }
+	config.LoadAllocations = func() (protocol.AllocationReader, error) { return reference.Network.Allocations[reference.Shard], nil }
 	node := &Node{Config: config, Reference: reference, Now: config.Genesis.Time.Time(), t: t}
 	if config.Retention > 0 { // Block time then decides what expires.
 		node.Now = node.Now.AddDate(10, 0, 0)

@@ -14,22 +14,11 @@ import (
 // readAheadBytes is how much of a checkpoint is read while the previous part is decoded.
 const readAheadBytes = 8 << 20
 
-// LoadState returns the state of stored with all its accounts in memory, and the size of the checkpoint without its increments.
+// LoadState returns the state of stored, which is not the genesis, with all its accounts in memory, and the size
+// of the checkpoint without its increments.
 func (s *Store) LoadState(stored Checkpoint) (state *ledger.State, snapshotBytes uint64, err error) {
-	accountCount := stored.Header.Accounts.Size
-	if stored.ID == 0 {
-		accountCount = s.config.CountAllocations()
-	}
-	if err := s.CheckResidentState(accountCount); err != nil {
+	if err := s.CheckResidentState(stored.Header.Accounts.Size); err != nil {
 		return nil, 0, err
-	}
-	if stored.ID == 0 {
-		allocations, err := s.config.LoadAllocations()
-		if err != nil {
-			return nil, 0, err
-		}
-		state, err = ledger.NewState(s.config.Genesis, s.config.Shard, allocations, s.config.CoreCount)
-		return state, 0, err
 	}
 	loader, err := ledger.NewCheckpointLoader(s.config.Genesis, &stored.Header, s.config.CoreCount)
 	if err != nil {

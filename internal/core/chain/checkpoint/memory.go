@@ -10,14 +10,16 @@ const (
 	// Config.GetMemoryLimit first reserves reservedMemoryBytes for batches, blocks in flight and the garbage collector's headroom, and
 	// absentAccountBytes for each account's share of the roots and locations.
 	reservedMemoryBytes = 384 << 20
-	absentAccountBytes  = 12
-	// Of the rest, resident accounts of about 300 bytes get 3/5. Pinned records have 192 bytes, so checkpoints get 1/8.
+	absentAccountBytes  = 14
+	// Of the rest, resident accounts of 240 more bytes get 3/5. Pinned records have 184 bytes, so checkpoints get 1/8.
 	// Downloads can pin as many records as accounts may be resident, and two of theirs displace one of those accounts.
-	BytesPerResidentAccount = 512
+	BytesPerResidentAccount = 400
 	bytesPerPinnedRecord    = 1536
 	// Building the genesis state or loading a whole checkpoint takes startMemoryBytes, and BytesPerLoadedAccount for each account.
 	startMemoryBytes      = 64 << 20
-	BytesPerLoadedAccount = 400
+	BytesPerLoadedAccount = 340
+	// A genesis that stays on disk takes bytesPerPagedAllocation instead.
+	bytesPerPagedAllocation = 36
 	// MinRecordLimit exceeds the records that the largest block modifies.
 	MinRecordLimit = 1 << 17
 )
@@ -41,10 +43,14 @@ func (s *Store) GetResidentLimit() int {
 // CheckResidentState fails if Config.GetMemoryLimit has no room for a state that holds accountCount accounts in memory. It is safe off
 // the loop.
 func (s *Store) CheckResidentState(accountCount uint64) error {
+	return s.checkMemory(accountCount, BytesPerLoadedAccount)
+}
+
+func (s *Store) checkMemory(accountCount, accountBytes uint64) error {
 	if s.config.GetMemoryLimit == nil || accountCount <= MinRecordLimit {
 		return nil
 	}
-	requiredBytes := startMemoryBytes + accountCount*BytesPerLoadedAccount
+	requiredBytes := startMemoryBytes + accountCount*accountBytes
 	if !s.config.IsReadOnly && s.secondStateCount.Load() > 0 {
 		ownCount := min(s.config.CountAccounts(), uint64(s.GetResidentLimit()))
 		requiredBytes += reservedMemoryBytes - startMemoryBytes + ownCount*BytesPerLoadedAccount

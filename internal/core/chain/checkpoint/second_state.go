@@ -1,13 +1,9 @@
 package checkpoint
 
 import (
-	"errors"
-	"fmt"
 	"math"
-	"strconv"
 
 	"github.com/nalora/nalora/internal/core/ledger"
-	"github.com/nalora/nalora/internal/storage/store"
 )
 
 // SecondState re-executes finalized blocks beside the chain's own state, with which it shares the memory limit. Accounts that do not
@@ -15,16 +11,8 @@ import (
 type SecondState struct {
 	*ledger.State
 	owner   *Store
-	scratch *scratchCheckpoint // Nil while all accounts are in memory.
-	changes *ledger.ChangeSet  // Since the end of scratch.
-}
-
-// scratchCheckpoint is named by no manifest, and ends with its process.
-type scratchCheckpoint struct {
-	RunStorage
-	path                 string
-	table                *ledger.PageTable
-	snapshotBytes, bytes uint64
+	scratch *Scratch          // Nil while all accounts are in memory.
+	changes *ledger.ChangeSet // Since the end of scratch.
 }
 
 // LoadSecondState returns the state of stored, verified against its header. It is safe off the loop.
@@ -39,8 +27,12 @@ func (s *Store) LoadSecondState(stored Checkpoint) (*SecondState, error) {
 }
 
 func (s *SecondState) load(stored Checkpoint) (err error) {
+	if stored.ID == 0 {
+		s.State, s.scratch, err = s.owner.buildGenesisState(s.owner.newScratch(), s.owner.getSecondStateLimit)
+		return err
+	}
 	var paged *Paged
-	if stored.ID != 0 && s.exceedsLimit(int(stored.Header.Accounts.Size)) {
+	if s.exceedsLimit(int(stored.Header.Accounts.Size)) {
 		if s.State, paged, _, err = s.owner.OpenIndexedState(stored); err != nil {
 			return err
 		}
@@ -56,16 +48,16 @@ func (s *SecondState) load(stored Checkpoint) (err error) {
 	return s.writeSnapshot()
 }
 
-// GetResidentLimit ignores Limits.ResidentAccounts under a known memory limit, so that a state which fits is not written.
-func (s *SecondState) getResidentLimit() int {
-	if s.owner.config.GetMemoryLimit == nil {
-		return s.owner.config.ResidentAccounts
+// getSecondStateLimit ignores Config.ResidentAccounts under a known memory limit, so that a state which fits is not written.
+func (s *Store) getSecondStateLimit() int {
+	if s.config.GetMemoryLimit == nil {
+		return s.config.ResidentAccounts
 	}
-	return s.owner.ApplyMemoryLimit(math.MaxInt32, BytesPerResidentAccount)
+	return s.ApplyMemoryLimit(math.MaxInt32, BytesPerResidentAccount)
 }
 
 func (s *SecondState) exceedsLimit(accountCount int) bool {
-	return s.owner.config.ScratchDirectory != "" && accountCount > s.getResidentLimit()
+	return s.owner.config.ScratchDirectory != "" && accountCount > s.owner.getSecondStateLimit()
 }
 
 // LimitMemory must follow each Commit. After an error the state can only be closed.
@@ -75,25 +67,24 @@ func (s *SecondState) LimitMemory() (err error) {
 		return nil
 	case !s.Committed().SupportsIncrements():
 		return s.owner.CheckResidentState(s.Committed().CountAccounts())
-	case s.scratch == nil || s.scratch.bytes > 2*s.scratch.snapshotBytes:
+	case s.scratch == nil || s.scratch.table == nil || s.scratch.bytes > 2*s.scratch.snapshotBytes:
 		err = s.writeSnapshot()
 	case s.CountPinnedRecords() > s.owner.GetPinnedLimit()/2:
-		err = s.extendScratch(s.scratch, s.EncodeIncrement(s.changes))
+		err = s.extendScratch(s.scratch, s.EncodeIncrement(s.scratch.table, s.changes))
 	}
 	for previousCount := math.MaxInt; err == nil && s.CountResidentAccounts() < previousCount; { // One call evicts only some pages.
 		previousCount = s.CountResidentAccounts()
-		s.SetResidentLimit(s.getResidentLimit())
+		s.SetResidentLimit(s.owner.getSecondStateLimit())
 	}
 	return err
 }
 
 // writeSnapshot replaces scratch.
 func (s *SecondState) writeSnapshot() error {
-	config := &s.owner.config
-	next := &scratchCheckpoint{path: config.FS.PathJoin(config.ScratchDirectory, strconv.FormatUint(s.owner.scratchCount.Add(1), 10))}
+	next := s.owner.newScratch()
 	next.table = ledger.NewPageTable(next)
 	unused := next
-	defer func() { s.deleteScratch(unused) }()
+	defer func() { unused.Delete() }()
 	if err := s.extendScratch(next, s.EncodeIndexedSnapshot()); err != nil {
 		return err
 	}
@@ -103,27 +94,20 @@ func (s *SecondState) writeSnapshot() error {
 }
 
 // extendScratch appends the records of encoder to target, and makes the state read from it.
-func (s *SecondState) extendScratch(target *scratchCheckpoint, encoder *ledger.CheckpointEncoder) error {
+func (s *SecondState) extendScratch(target *Scratch, encoder *ledger.CheckpointEncoder) error {
 	defer encoder.Release()
-	segments, err := store.OpenPrefix(s.owner.config.FS, target.path, target.bytes)
+	err := target.appendRecords(func() error {
+		for record := encoder.EncodeRecord(target.GetPosition()); record != nil; record = encoder.EncodeRecord(target.GetPosition()) {
+			if err := target.WriteRecord(record); err != nil {
+				return err
+			}
+		}
+		_, err := target.OpenStorage()
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	for err == nil {
-		record := encoder.EncodeRecord(segments.GetPayloadPosition())
-		if record == nil {
-			err = segments.Sync()
-			break
-		}
-		if err = (Writer{segments}).WriteRecord(record); s.owner.config.IsClosed() {
-			err = ErrClosed
-		}
-	}
-	if err = errors.Join(err, segments.Close()); err != nil {
-		return fmt.Errorf("write the accounts that exceed the memory limit to %s: %w", target.path, err)
-	}
-	target.bytes = segments.GetEnd()
-	target.SetSegments(segments)
 	s.changes.Release()
 	s.changes = s.TrackChanges()
 	s.ExtendPageTable(target.table, encoder)
@@ -133,22 +117,16 @@ func (s *SecondState) extendScratch(target *scratchCheckpoint, encoder *ledger.C
 
 // EncodeCheckpoint returns a snapshot that LoadSecondState can open within the same memory.
 func (s *SecondState) EncodeCheckpoint() *ledger.CheckpointEncoder {
-	if s.scratch != nil {
+	if s.scratch != nil && s.Committed().SupportsIncrements() {
 		return s.EncodeIndexedSnapshot()
 	}
 	return s.EncodeSnapshot()
 }
 
-func (s *SecondState) deleteScratch(unused *scratchCheckpoint) {
-	if unused != nil {
-		_ = errors.Join(unused.Close(), s.owner.config.FS.RemoveAll(unused.path)) // The next Open deletes what remains.
-	}
-}
-
 // Close returns the state's share of the memory, and deletes its files. s may be nil.
 func (s *SecondState) Close() {
 	if s != nil {
-		s.deleteScratch(s.scratch)
+		s.scratch.Delete()
 		s.owner.secondStateCount.Add(-1)
 	}
 }

@@ -29,7 +29,7 @@ type Config struct {
 	Directory        string // The parent of DirectoryName.
 	Genesis          *protocol.Genesis
 	Shard            protocol.ShardID
-	LoadAllocations  func() (protocol.Allocations, error)
+	LoadAllocations  func() (protocol.AllocationReader, error)
 	CountAllocations func() uint64
 	Logger           *slog.Logger
 	CoreCount        int

@@ -12,7 +12,7 @@ const (
 	// syncBytes is the size of each write of a checkpoint. Small writes keep the fsync that
 	// precedes a vote from waiting behind a large one.
 	syncBytes = 1 << 20
-	// incrementStepBytes is how much of an increment one step writes. Its accounts stay in memory until it is complete.
+	// incrementStepBytes is how much of an increment one step writes at least. Its accounts stay in memory until it is complete.
 	incrementStepBytes = 4 << 20
 )
 
@@ -52,9 +52,10 @@ type Job struct {
 	Result *Checkpoint
 }
 
-// WriteStep durably stores the next records. The last step, and one that fails, release the encoder.
-func (j *Job) WriteStep() error {
-	isDone, err := j.writeRecords()
+// WriteStep durably stores the next records, and at least minBytes unless they end. The last step, and one that fails, release
+// the encoder.
+func (j *Job) WriteStep(minBytes uint64) error {
+	isDone, err := j.writeRecords(minBytes)
 	if segments := j.Writer.Segments; segments != nil {
 		if j.Paged == nil {
 			segments.EvictPages(segments.GetBounds())
@@ -77,7 +78,7 @@ func (j *Job) WriteStep() error {
 	return nil
 }
 
-func (j *Job) writeRecords() (isDone bool, err error) {
+func (j *Job) writeRecords(minBytes uint64) (isDone bool, err error) {
 	if j.Writer.Segments == nil {
 		if j.Writer, err = j.Store.OpenWriter(j.ID, j.Begin); err != nil {
 			return false, err
@@ -87,7 +88,7 @@ func (j *Job) writeRecords() (isDone bool, err error) {
 	if j.Begin > 0 {
 		stepBytes = incrementStepBytes
 	}
-	for end := segments.GetEnd() + stepBytes; err == nil && !isDone && segments.GetEnd() < end; {
+	for end := segments.GetEnd() + max(stepBytes, minBytes); err == nil && !isDone && segments.GetEnd() < end; {
 		record := j.Encoder.EncodeRecord(segments.GetPayloadPosition())
 		if isDone = record == nil; !isDone {
 			err = j.Writer.WriteRecord(record)
@@ -105,7 +106,7 @@ func (j *Job) WriteAll() (Checkpoint, error) {
 		if j.Store.config.IsClosed() {
 			return Checkpoint{}, ErrClosed
 		}
-		if err := j.WriteStep(); err != nil {
+		if err := j.WriteStep(0); err != nil {
 			return Checkpoint{}, err
 		}
 	}

@@ -1,147 +1,306 @@
 package accounts
 
 import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/nalora/nalora/internal/core/ledger/addressorder"
+	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
+	"github.com/nalora/nalora/internal/core/ledger/commitment"
 	"github.com/nalora/nalora/internal/core/ledger/merkle"
+	"github.com/nalora/nalora/internal/core/ledger/pagestore"
 	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/digest"
 )
 
-// accountAllocator builds the records of the genesis and the trees of both versions. The record of allocations[n] has the index n+1.
-type accountAllocator struct {
-	recordstore.Store
-	allocations   protocol.Allocations
-	addressHashes []protocol.Hash // As from ListLinkStarts.
-	// nextIndexes holds each record's successor in the order of addressHashes. That of the last is the list head, whose hash is zero.
-	nextIndexes       []uint32
-	secret            protocol.Hash
-	tree, blindedTree *merkle.Builder
+// ErrDuplicateAllocation is wrapped by the error for an address with several allocations.
+var ErrDuplicateAllocation = errors.New("has more than one allocation")
+
+// genesisWindowSize is the number of records whose successors one pass over the allocations collects, in 20 bytes each. It is a
+// multiple of SpanSize.
+var genesisWindowSize = 1 << 22
+
+// genesisBuilder computes the records of the genesis, and hashes each for LayoutPlain and for the layout of the next block while it is
+// in the processor's cache. The record of allocation n has the index n+1. Apart from the records, it needs 24 bytes for each.
+type genesisBuilder struct {
+	shard       protocol.ShardID
+	allocations protocol.AllocationReader
+	size        int
+	nextLayout  protocol.StateLayout
+	coreCount   int
+
+	secret *protocol.Hash
+	sorted []addressorder.Entry
+	// previousIndexes holds each record's predecessor in the list of links, which ends at lastIndex.
+	previousIndexes []uint32
+	lastIndex       uint32
+	// nextKeyHashes holds the successor of each record from windowStart on.
+	nextKeyHashes [][20]byte
+	windowStart   int
+
+	plainRoots, nextRoots []commitment.Roots
 }
 
-// AllocateAccounts returns a table with a prepared migration. It writes each record once, and hashes it for both versions while
-// it is in the processor's cache. The next block is usually of version 2, so the pages of version 1 wait for RestoreTreePage.
-func AllocateAccounts(shard protocol.ShardID, allocations protocol.Allocations, coreCount int) (_ *Table, err error) {
-	size := 1 + len(allocations)
-	a := &accountAllocator{
-		Store: recordstore.Store{
-			Shard: shard, Size: size, Pages: make([]*recordstore.Page, recordstore.CountPages(size)),
-			Extensions: make([]*recordstore.ExtensionPage, recordstore.CountPages(size)),
-		},
-		allocations: allocations, tree: merkle.NewBuilder(size), blindedTree: merkle.NewBuilder(size),
-	}
-	var sorted []addressorder.Entry
-	parallel.Run(coreCount,
-		func() { sorted, err = a.linkAddresses(coreCount) },
-		func() { a.secret = computeFirstSecret(size, a.newHashInputEncoder()) },
-	)
+func newGenesisBuilder(
+	shard protocol.ShardID, allocations protocol.AllocationReader, nextLayout protocol.StateLayout, coreCount int,
+) (b *genesisBuilder, err error) {
+	b = &genesisBuilder{shard: shard, allocations: allocations, size: 1 + allocations.CountAllocations(), nextLayout: nextLayout}
+	b.coreCount = max(1, coreCount)
+	b.plainRoots, b.nextRoots = make([]commitment.Roots, recordstore.CountPages(b.size)),
+		make([]commitment.Roots, recordstore.CountPages(b.size))
+	var secretErr error
+	parallel.Run(coreCount, func() { err = b.sortAddresses() }, func() { secretErr = b.computeSecret() })
+	return b, cmp.Or(err, secretErr)
+}
+
+// NewGenesisTable returns the accounts of allocations in LayoutPlain, with a prepared migration to nextLayout. It uses at most
+// coreCount cores.
+func NewGenesisTable(
+	shard protocol.ShardID, allocations protocol.AllocationReader, nextLayout protocol.StateLayout, coreCount int,
+) (*Table, error) {
+	b, err := newGenesisBuilder(shard, allocations, nextLayout, coreCount)
 	if err != nil {
 		return nil, err
 	}
-	parallel.RunRanges(coreCount, size, 32*merkle.GroupLength, a.writeRange)
-	t := &Table{
-		Store: a.Store, Order: addressorder.NewOrder(sorted, size), Tree: a.tree.Finish(),
-		Migration: &migration{Secret: a.secret, inactiveTree: a.blindedTree.Finish()},
+	t := &Table{Store: recordstore.Store{Shard: shard}, order: addressorder.NewOrder(b.sorted, b.size)}
+	t.GrowStore(b.size)
+	nodes := merkle.AllocatePages(len(t.Pages))
+	err = b.visitWindows(func(end int) error {
+		return b.visitSpans(b.windowStart, end, func(span *recordstore.Store) error {
+			begin, end := span.FirstLeaf/pageLength, recordstore.CountPages(span.FirstLeaf+span.Size)
+			span.Pages, span.Extensions = t.Pages[begin:end], t.Extensions[begin:end]
+			return b.buildSpan(span, nodes[begin:end])
+		})
+	})
+	if err != nil {
+		return nil, err
 	}
-	t.Index = NewAccountIndex(&t.Store, coreCount)
-	t.DirtySet.GrowSet(size)
+	t.tree = commitment.NewTree(commitment.Hasher{Store: &t.Store}, b.plainRoots, make([]*merkle.Page, len(nodes)))
+	t.migration, t.index = b.buildMigration(t, nodes), newAccountIndex(&t.Store, coreCount)
 	return t, nil
 }
 
-// RestoreTreePage computes a page of the tree of version 1 that the genesis has left out.
-func (t *Table) RestoreTreePage(pageIndex uint32) {
-	if !t.IsBlinded && int(pageIndex) < int(t.Tree.Size())/recordstore.RecordsPerPage && !t.Tree.HasPage(pageIndex) {
-		var leaves [recordstore.RecordsPerPage]protocol.Hash
-		t.HashRange(leaves[:], int(pageIndex)*recordstore.RecordsPerPage)
-		nodes, _ := merkle.NewPage(leaves[:])
-		t.Tree.SetPage(pageIndex, nodes)
+// WriteGenesisTable is NewGenesisTable for a table whose accounts stay in the storage of writer until they are needed.
+func WriteGenesisTable(
+	shard protocol.ShardID, allocations protocol.AllocationReader, nextLayout protocol.StateLayout, coreCount int,
+	writer checkpointio.RecordWriter,
+) (*Table, error) {
+	b, err := newGenesisBuilder(shard, allocations, nextLayout, coreCount)
+	if err != nil {
+		return nil, err
+	}
+	order, stored := new(addressorder.StoredRun), pagestore.NewTable(nil)
+	if err := order.WriteEntries(b.sorted, writer); err != nil {
+		return nil, err
+	}
+	b.sorted = nil
+	stored.GrowTable(b.size)
+	err = b.visitWindows(func(end int) (err error) {
+		for begin := b.windowStart; begin < end && err == nil; begin += b.coreCount * SpanSize {
+			err = b.writeSpans(begin, min(end, begin+b.coreCount*SpanSize), writer, stored)
+		}
+		return err
+	})
+	if err == nil {
+		stored.Storage, err = writer.OpenStorage()
+	}
+	if err != nil {
+		return nil, err
+	}
+	stored.SetOrder(order)
+	t, err := OpenTable(shard, protocol.LayoutPlain, stored, b.plainRoots, nil)
+	if err == nil {
+		t.migration = b.buildMigration(t, make([]*merkle.Page, len(t.Pages)))
+	}
+	return t, err
+}
+
+func (b *genesisBuilder) buildMigration(t *Table, nodes []*merkle.Page) migration {
+	return migration{
+		tree: commitment.NewTree(commitment.Hasher{Store: &t.Store, Layout: b.nextLayout}, b.nextRoots, nodes), firstSecret: b.secret,
 	}
 }
 
-// newHashInputEncoder returns Store.AppendHashInput for records that need not exist yet.
-func (a *accountAllocator) newHashInputEncoder() func(output []byte, index uint32) []byte {
+// writeSpans stores the records from begin up to end, and adds them to stored.
+func (b *genesisBuilder) writeSpans(begin, end int, writer checkpointio.RecordWriter, stored *pagestore.Table) error {
+	encoded := make([]pagestore.Encoder, (end-begin+SpanSize-1)/SpanSize)
+	err := b.visitSpans(begin, end, func(span *recordstore.Store) error {
+		buffer := spanPool.Get().(*recordstore.Store)
+		defer spanPool.Put(buffer)
+		buffer.AllocatePages(span.Size)
+		span.Pages, span.Extensions = buffer.Pages, make([]*recordstore.ExtensionPage, PagesPerSpan)
+		encoder, err := &encoded[(span.FirstLeaf-begin)/SpanSize], b.buildSpan(span, nil)
+		encoder.Reset(span, true, span.Size)
+		encoder.EncodeRange(0, span.Size)
+		return err
+	})
+	for index := 0; index < len(encoded) && err == nil; index++ {
+		for _, entry := range encoded[index].Entries {
+			entry.Position += writer.GetPosition()
+			stored.AddEntry(&entry)
+		}
+		err = writer.WriteRecord(encoded[index].Output.Buffer())
+	}
+	return err
+}
+
+// visitSpans calls visit concurrently for the spans from begin up to end, as stores without pages.
+func (b *genesisBuilder) visitSpans(begin, end int, visit func(span *recordstore.Store) error) error {
+	errs := make([]error, (end-begin)/SpanSize+1)
+	parallel.RunRanges(b.coreCount, end-begin, SpanSize, func(first, last int) {
+		errs[first/SpanSize] = visit(&recordstore.Store{Shard: b.shard, FirstLeaf: begin + first, Size: last - first})
+	})
+	return cmp.Or(errs...)
+}
+
+var allocationPool = sync.Pool{New: func() any { return new([SpanSize]protocol.Allocation) }}
+
+// readSpan calls visit with the allocation of each record in span. That of the list head is zero.
+func (b *genesisBuilder) readSpan(span *recordstore.Store, visit func(allocations []protocol.Allocation)) error {
+	buffer := allocationPool.Get().(*[SpanSize]protocol.Allocation)
+	defer allocationPool.Put(buffer)
+	first := max(span.FirstLeaf, listHeadIndex+1)
+	buffer[0] = protocol.Allocation{}
+	err := b.allocations.ReadAllocations(buffer[first-span.FirstLeaf:span.Size], first-1)
+	if err == nil {
+		visit(buffer[:span.Size])
+	}
+	return err
+}
+
+func (b *genesisBuilder) computeSecret() error {
 	var account protocol.Account
-	return func(output []byte, index uint32) []byte {
-		account.Address, account.Balance = a.allocations[index-1].Address, a.allocations[index-1].Balance
-		return account.AppendHashInput(output, &recordstore.EmptyExtension.UnusedNonces.Hash)
-	}
+	hasher := newSecretHasher()
+	err := protocol.VisitAllocations(b.allocations, func(allocation *protocol.Allocation) error {
+		account.Address, account.Balance = allocation.Address, allocation.Balance
+		hasher.addAccount(func(output []byte) []byte { return account.AppendHashInput(output, new(protocol.Hash)) })
+		return nil
+	})
+	b.secret = hasher.computeSecret()
+	return err
 }
 
-// linkAddresses sets addressHashes and nextIndexes, and returns the result of SortAddresses.
-func (a *accountAllocator) linkAddresses(coreCount int) ([]addressorder.Entry, error) {
-	a.addressHashes, a.nextIndexes = make([]protocol.Hash, a.Size), make([]uint32, a.Size)
-	parallel.RunRanges(coreCount, len(a.allocations), 1<<14, func(begin, end int) {
-		protocol.HashMessages(a.addressHashes[1+begin:1+end], func(output []byte, position int) []byte {
-			return a.allocations[begin+position].Address.AppendEncoding(output)
+// sortAddresses sets sorted, previousIndexes and lastIndex.
+func (b *genesisBuilder) sortAddresses() error {
+	prefixes := make([]uint64, b.size)
+	err := b.visitSpans(0, b.size, func(span *recordstore.Store) error {
+		return b.readSpan(span, func(allocations []protocol.Allocation) {
+			var hashes [digest.BatchSize]protocol.Hash
+			spanPrefixes := prefixes[span.FirstLeaf:][:0]
+			for batch := range slices.Chunk(allocations, digest.BatchSize) {
+				protocol.HashMessages(hashes[:len(batch)], func(output []byte, position int) []byte {
+					return batch[position].Address.AppendEncoding(output)
+				})
+				for position := range batch {
+					spanPrefixes = append(spanPrefixes, binary.BigEndian.Uint64(hashes[position][:]))
+				}
+			}
 		})
 	})
-	sorted := addressorder.SortAddresses(a.addressHashes, coreCount)
-	for position := 1; position < len(sorted); position++ {
-		previous, next := sorted[position-1], sorted[position]
-		if previous.GetPrefix() == next.GetPrefix() && a.addressHashes[previous.Index] == a.addressHashes[next.Index] {
-			return nil, fmt.Errorf("address %s has more than one allocation", a.allocations[next.Index-1].Address)
+	prefixes[listHeadIndex] = 0
+	b.sorted = addressorder.SortPrefixes(prefixes, b.coreCount)
+	b.previousIndexes = make([]uint32, b.size)
+	for remaining := b.sorted[1:]; len(remaining) > 0 && err == nil; {
+		equal := remaining[:1]
+		for len(equal) < len(remaining) && remaining[len(equal)].GetPrefix() == equal[0].GetPrefix() {
+			equal = remaining[:len(equal)+1]
 		}
-		a.nextIndexes[previous.Index] = next.Index
+		if remaining = remaining[len(equal):]; len(equal) > 1 {
+			equal, err = b.sortEqualPrefixes(equal)
+		}
+		for _, entry := range equal {
+			b.previousIndexes[entry.Index], b.lastIndex = b.lastIndex, entry.Index
+		}
 	}
-	return sorted, nil
+	return err
 }
 
-// writeRange builds the records and leaves from begin, which is a multiple of merkle.GroupLength, up to end.
-func (a *accountAllocator) writeRange(begin, end int) {
-	var leaves, blindedLeaves [merkle.GroupLength]protocol.Hash
-	for group := range slices.Chunk(recordstore.ListIndexes(begin, end-begin), merkle.GroupLength) {
-		for batch := range slices.Chunk(group, digest.BatchSize) {
-			offset := int(batch[0] - group[0])
-			a.writeRecords(batch)
-			a.hashRecords(leaves[offset:][:len(batch)], blindedLeaves[offset:][:len(batch)], batch)
+// sortEqualPrefixes returns a copy of entries in the order of their whole address hashes.
+func (b *genesisBuilder) sortEqualPrefixes(entries []addressorder.Entry) ([]addressorder.Entry, error) {
+	hashes, isSeen := map[uint32]protocol.Hash{}, map[protocol.Address]bool{}
+	for _, entry := range entries {
+		var read [1]protocol.Allocation
+		if err := b.allocations.ReadAllocations(read[:], int(entry.Index)-1); err != nil {
+			return nil, err
+		} else if isSeen[read[0].Address] {
+			return nil, fmt.Errorf("address %s %w", read[0].Address, ErrDuplicateAllocation)
 		}
-		if int(group[0])+len(group) < a.Size {
-			a.tree.AddRoots(leaves[:], int(group[0]))
-		} else {
-			a.tree.AddLeaves(leaves[:len(group)], int(group[0]))
-		}
-		a.blindedTree.AddLeaves(blindedLeaves[:len(group)], int(group[0]))
+		hashes[entry.Index], isSeen[read[0].Address] = protocol.HashValue(&read[0].Address), true
 	}
+	return slices.SortedFunc(slices.Values(entries), func(first, second addressorder.Entry) int {
+		return bytes.Compare(new(hashes[first.Index])[:], new(hashes[second.Index])[:])
+	}), nil
 }
 
-// writeRecords allocates at most digest.BatchSize consecutive records, of which the first starts a page.
-func (a *accountAllocator) writeRecords(indexes []uint32) {
-	var links [digest.BatchSize]protocol.AccountLink
-	for position, index := range indexes { // A loop of its own lets the cache misses overlap.
-		links[position].AddressHash, links[position].NextHash = a.addressHashes[index], a.addressHashes[a.nextIndexes[index]]
+// visitWindows calls visit with the end of each window in turn, once it has set nextKeyHashes.
+func (b *genesisBuilder) visitWindows(visit func(end int) error) (err error) {
+	b.nextKeyHashes = make([][20]byte, min(b.size, genesisWindowSize))
+	for b.windowStart = 0; b.windowStart < b.size && err == nil; b.windowStart += genesisWindowSize {
+		err = b.visitSpans(0, b.size, func(span *recordstore.Store) error {
+			return b.readSpan(span, func(allocations []protocol.Allocation) {
+				for offset, previousIndex := range b.previousIndexes[span.FirstLeaf:][:span.Size] {
+					position := int(previousIndex) - b.windowStart
+					if uint(position) < uint(len(b.nextKeyHashes)) && !span.IsListHead(uint32(offset)) {
+						b.nextKeyHashes[position] = allocations[offset].Address.KeyHash
+					}
+				}
+			})
+		})
+		if err == nil {
+			err = visit(min(b.size, b.windowStart+genesisWindowSize))
+		}
 	}
-	var linkHashes [digest.BatchSize]protocol.Hash
-	protocol.HashMessages(linkHashes[:len(indexes)], func(output []byte, position int) []byte {
-		return links[position].AppendEncoding(output)
+	return err
+}
+
+// buildSpan writes the records of span, and sets the roots of its pages. nodes can be nil.
+func (b *genesisBuilder) buildSpan(span *recordstore.Store, nodes []*merkle.Page) error {
+	return b.readSpan(span, func(allocations []protocol.Allocation) {
+		var indexes [digest.BatchSize]uint32
+		for begin := 0; begin < span.Size; begin += len(indexes) {
+			batch := indexes[:min(len(indexes), span.Size-begin)]
+			for position := range batch {
+				batch[position] = uint32(begin + position)
+				allocation := &allocations[begin+position]
+				*span.GetRecord(batch[position]) = recordstore.Record{
+					KeyHash: allocation.Address.KeyHash, Balance: allocation.Balance, Flags: recordstore.NeedsBlind,
+				}
+			}
+			b.linkRecords(span, batch)
+			commitment.DeriveBlinds(span, b.secret, batch)
+		}
+		begin, end := span.FirstLeaf/pageLength, recordstore.CountPages(span.FirstLeaf+span.Size)
+		commitment.Hasher{Store: span}.HashPages(b.plainRoots[begin:end], 0, nil)
+		commitment.Hasher{Store: span, Layout: b.nextLayout}.HashPages(b.nextRoots[begin:end], 0, nodes)
 	})
-	for position, index := range indexes {
-		if index%recordstore.RecordsPerPage == 0 {
-			a.Pages[index/recordstore.RecordsPerPage] = new(recordstore.Page)
-		}
-		target := a.GetRecord(index)
-		if target.LinkHash, target.NeedsBlind = linkHashes[position], true; index != recordstore.ListHeadIndex {
-			target.KeyHash, target.Balance = a.allocations[index-1].Address.KeyHash, a.allocations[index-1].Balance
-		}
-	}
-	a.DeriveBlinds(&a.secret, indexes)
 }
 
-// hashRecords is HashLeaves in both versions for the records of one call of writeRecords.
-func (a *accountAllocator) hashRecords(leaves, blindedLeaves []protocol.Hash, indexes []uint32) {
-	var accountHashes, addressHashes [digest.BatchSize]protocol.Hash
-	var children [2 * digest.BatchSize]protocol.Hash
-	a.HashAccounts(accountHashes[:len(indexes)], indexes)
+// linkRecords sets the link hashes of at most digest.BatchSize records of span.
+func (b *genesisBuilder) linkRecords(span *recordstore.Store, indexes []uint32) {
+	var hashes, nextHashes [digest.BatchSize]protocol.Hash
+	span.HashAddresses(hashes[:], indexes)
+	protocol.HashMessages(nextHashes[:len(indexes)], func(output []byte, position int) []byte {
+		address := protocol.Address{Shard: b.shard, KeyHash: b.nextKeyHashes[span.FirstLeaf+int(indexes[position])-b.windowStart]}
+		return address.AppendEncoding(output)
+	})
+	var links [digest.BatchSize]protocol.AccountLink
 	for position, index := range indexes {
-		children[2*position], children[2*position+1] = a.GetRecord(index).LinkHash, accountHashes[position]
+		if !span.IsListHead(index) {
+			links[position].AddressHash = hashes[position]
+		}
+		if span.FirstLeaf+int(index) != int(b.lastIndex) {
+			links[position].NextHash = nextHashes[position]
+		}
 	}
-	digest.SumPairs(leaves, children[:])
-	if copy(addressHashes[:], a.addressHashes[indexes[0]:]); indexes[0] == recordstore.ListHeadIndex {
-		a.HashAddresses(addressHashes[:1], indexes[:1])
+	protocol.HashMessages(hashes[:len(indexes)], func(output []byte, position int) []byte { return links[position].AppendEncoding(output) })
+	for position, index := range indexes {
+		span.GetRecord(index).LinkHash = hashes[position]
 	}
-	a.CombineLeafPairs(children[:], indexes, &accountHashes, &addressHashes)
-	digest.SumPairs(blindedLeaves, children[:])
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -18,24 +17,23 @@ func newNumberedAddress(number int) (address protocol.Address) {
 }
 
 func newEmptyTable(t require.TestingT) *Table {
-	table, err := AllocateAccounts(0, nil, 1)
+	table, err := NewGenesisTable(0, protocol.Allocations{}, protocol.LayoutSplit, 1)
 	require.NoError(t, err)
-	table.IsBlinded = true
 	return table
 }
 
 // openAccounts executes a block that creates count accounts. Each has the address that is numbered like its record.
-func openAccounts(table *Table, count int) recordstore.UndoLog {
-	table.BeginBlock(nil)
-	for range count {
-		table.FindOrCreateAccount(new(newNumberedAddress(table.Size)))
-	}
-	return table.FinishBlock(nil, 1)
+func openAccounts(table *Table, count int) {
+	runBlock(table, protocol.LayoutSplit, func() {
+		for range count {
+			table.FindOrCreateAccount(new(newNumberedAddress(table.Size)))
+		}
+	})
 }
 
 func listPartitionSizes(table *Table) (slotCounts []int) {
-	for partition := range table.Index.partitions {
-		slotCounts = append(slotCounts, len(table.Index.partitions[partition].Slots))
+	for partition := range table.index.partitions {
+		slotCounts = append(slotCounts, table.index.partitions[partition].CountSlots())
 	}
 	return slotCounts
 }
@@ -45,20 +43,19 @@ func TestGrowthMovesFewSlotsPerBlockAndCanBeReverted(t *testing.T) {
 	table := newEmptyTable(t)
 	openAccounts(table, initialCount)
 	initialTree := table.ComputeTree()
-	var undoLogs []recordstore.UndoLog
 	for table.Size < 2*initialCount {
 		before := listPartitionSizes(table)
-		undoLogs = append(undoLogs, openAccounts(table, blockSize))
-		doubledCount := 0
+		openAccounts(table, blockSize)
+		grownCount := 0
 		for partition, slotCount := range listPartitionSizes(table) {
 			if slotCount != before[partition] {
-				doubledCount++
+				grownCount++
 			}
 		}
-		require.Less(t, doubledCount, indexPartitionCount/8)
+		require.Less(t, grownCount, indexPartitionCount/8)
 	}
-	for index := range slices.Backward(undoLogs) {
-		table.RevertBlock(&undoLogs[index], 1)
+	for len(table.speculative) > 1 {
+		table.Rollback(1)
 	}
 	require.Equal(t, initialTree, table.ComputeTree())
 	for number := 1; number <= 2*initialCount; number++ {
@@ -76,9 +73,9 @@ func BenchmarkGrowth(b *testing.B) {
 	for b.Loop() {
 		for table := newEmptyTable(b); table.Size < accountCount; {
 			start := time.Now()
-			undo := openAccounts(table, blockSize)
+			openAccounts(table, blockSize)
 			durations = append(durations, time.Since(start))
-			undo.ReleasePages()
+			table.Commit()
 		}
 	}
 	slices.Sort(durations)

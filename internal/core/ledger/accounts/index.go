@@ -4,22 +4,28 @@ import (
 	"encoding/binary"
 
 	"github.com/nalora/nalora/internal/core/ledger/hashtable"
+	"github.com/nalora/nalora/internal/core/ledger/pagestore"
 	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 )
 
-const indexPartitionCount = 256
+const (
+	indexPartitionCount = 256
+	maxLoad             = 13 * hashtable.FullLoad / 16
+	// minParallelPages is the number of pages from which several cores index them.
+	minParallelPages = 256
+)
 
-// accountIndex maps the key hashes of resident accounts to record indexes. Each of its partitions doubles by itself,
-// and at another load than the others, so that no block moves more than a small share of the slots.
+// accountIndex maps the key hashes of resident accounts to record indexes. Each of its partitions grows by itself,
+// and from another initial size than the others, so that no block moves more than a small share of the slots.
 type accountIndex struct {
 	hasher     hashtable.Hasher
 	partitions [indexPartitionCount]hashtable.Set
 }
 
-// NewAccountIndex indexes the accounts of store on at most coreCount cores.
-func NewAccountIndex(store *recordstore.Store, coreCount int) *accountIndex {
+// newAccountIndex indexes the accounts of store on at most coreCount cores.
+func newAccountIndex(store *recordstore.Store, coreCount int) *accountIndex {
 	x := &accountIndex{hasher: hashtable.NewHasher()}
 	// The slots are first grouped by partition, so that each partition is in the processor's cache while it is filled.
 	const rangeLength = 1 << 18
@@ -37,8 +43,11 @@ func NewAccountIndex(store *recordstore.Store, coreCount int) *accountIndex {
 		}
 	})
 	parallel.RunIndexes(coreCount, indexPartitionCount, func(partition int) {
-		set := hashtable.NewSet(store.Size/indexPartitionCount, 7*hashtable.FullLoad/16+partition*hashtable.FullLoad/4/indexPartitionCount)
-		clear(set.Slots) // A read and then a write of new memory are two page faults.
+		keyCount := 0
+		for index := range groups {
+			keyCount += len(groups[index][partition])
+		}
+		set := hashtable.NewSet((keyCount+32)*(4*indexPartitionCount+partition)/(4*indexPartitionCount), maxLoad)
 		for index := range groups {
 			for _, slot := range groups[index][partition] {
 				set.InsertSlot(slot)
@@ -53,28 +62,24 @@ func (x *accountIndex) hashKey(keyHash *[20]byte) uint64 {
 	return x.hasher.HashKey((*[16]byte)(keyHash[:]), binary.LittleEndian.Uint32(keyHash[16:]))
 }
 
-// getPartition returns the partition of a key with hash, and the key's Slot.hash.
+// getPartition returns the partition of a key with hash, and the key's Slot.Hash.
 func (x *accountIndex) getPartition(hash uint64) (set *hashtable.Set, slotHash uint32) {
-	return &x.partitions[hash%indexPartitionCount], uint32(hash>>32) | 1<<31
+	return &x.partitions[hash%indexPartitionCount], uint32(hash>>32) | 1
 }
 
 // getFirstSlot returns the slot at which the search for a key with hash starts.
 func (x *accountIndex) getFirstSlot(hash uint64) *hashtable.Slot {
 	set, slotHash := x.getPartition(hash)
-	return &set.Slots[slotHash&set.GetMask()]
+	return set.GetFirstSlot(slotHash)
 }
 
 // guessRecord returns the record that a key with hash most likely has, or ListHeadIndex, without reading any record.
 func (x *accountIndex) guessRecord(hash uint64) uint32 {
 	set, slotHash := x.getPartition(hash)
-	for position := slotHash; ; position++ {
-		if slot := set.Slots[position&set.GetMask()]; slot.Hash == slotHash || slot.Hash == 0 {
-			return slot.Value
-		}
-	}
+	return set.FindSlot(slotHash).Value
 }
 
-// findRecord returns the index of the record with KeyHash, or ListHeadIndex if there is none.
+// findRecord returns the index of the record with keyHash, or ListHeadIndex if there is none.
 func (x *accountIndex) findRecord(store *recordstore.Store, keyHash *[20]byte) uint32 {
 	set, slotHash := x.getPartition(x.hashKey(keyHash))
 	value, _ := set.FindValue(slotHash, func(index uint32) bool { return store.GetRecord(index).HasKeyHash(keyHash) })
@@ -91,7 +96,7 @@ func (x *accountIndex) removeRecord(store *recordstore.Store, index uint32) {
 	set.DeleteSlot(hashtable.Slot{Hash: slotHash, Value: index})
 }
 
-// visitPage calls visitSlot with the partition and the slot of each account in the page at PageIndex.
+// visitPage calls visitSlot with the partition and the slot of each account in the page at pageIndex.
 func (x *accountIndex) visitPage(store *recordstore.Store, pageIndex uint32, visitSlot func(*hashtable.Set, hashtable.Slot)) {
 	var hashes [recordstore.RecordsPerPage]uint64
 	begin, end := max(recordstore.ListHeadIndex+1, pageIndex*recordstore.RecordsPerPage), min(uint32(store.Size),
@@ -104,4 +109,39 @@ func (x *accountIndex) visitPage(store *recordstore.Store, pageIndex uint32, vis
 		set, slotHash := x.getPartition(hashes[index-begin])
 		visitSlot(set, hashtable.Slot{Hash: slotHash, Value: index})
 	}
+}
+
+// insertPages indexes the accounts of pages on at most coreCount cores.
+func (x *accountIndex) insertPages(store *recordstore.Store, pages []pagestore.Page, coreCount int) {
+	const maxTaskCount = 4 // Each task reads all hashes.
+	taskCount := min(coreCount, maxTaskCount)
+	if taskCount <= 1 || len(pages) < minParallelPages || pages[0].Index == 0 {
+		for position := range pages {
+			x.visitPage(store, pages[position].Index, (*hashtable.Set).InsertSlot)
+		}
+		return
+	}
+	hashes := make([][pageLength]uint64, len(pages)) // All these pages are full.
+	parallel.RunRanges(taskCount, len(pages), minParallelPages/maxTaskCount, func(begin, end int) {
+		for position := begin; position < end; position++ {
+			for offset := range pageLength {
+				hashes[position][offset] = x.hashKey(&pages[position].Records[offset].KeyHash)
+			}
+		}
+	})
+	parallel.RunIndexes(taskCount, taskCount, func(task int) {
+		isOwn := func(hash uint64) bool { return int(hash%indexPartitionCount)*taskCount/indexPartitionCount == task }
+		for position := range pages {
+			for _, hash := range &hashes[min(position+2, len(pages)-1)] {
+				if isOwn(hash) {
+					prefetch.Value(x.getFirstSlot(hash))
+				}
+			}
+			for offset, hash := range &hashes[position] {
+				if set, slotHash := x.getPartition(hash); isOwn(hash) {
+					set.InsertSlot(hashtable.Slot{Hash: slotHash, Value: pages[position].Index*pageLength + uint32(offset)})
+				}
+			}
+		}
+	})
 }

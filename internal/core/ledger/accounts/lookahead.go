@@ -15,7 +15,7 @@ import (
 func (t *Table) PrefetchNonces(transactions []*protocol.Transaction) {
 	sets := make([]*nonceset.Set, 0, prefetch.BatchSize)
 	for _, transaction := range transactions {
-		if extended := t.GetExtension(*t.GetGuess(&transaction.Sender)); extended != nil {
+		if extended := t.GetExtension(*t.getGuess(&transaction.Sender)); extended != nil {
 			prefetch.Value(extended)
 			sets = append(sets, &extended.UnusedNonces)
 		}
@@ -40,7 +40,7 @@ func (t *Table) PrefetchSlots(addresses []*protocol.Address) {
 	slots := make([]*hashtable.Slot, 0, 2*prefetch.BatchSize)
 	for _, address := range addresses {
 		if address.Shard == t.Shard {
-			slots = append(slots, t.Index.getFirstSlot(t.Index.hashKey(&address.KeyHash)))
+			slots = append(slots, t.index.getFirstSlot(t.index.hashKey(&address.KeyHash)))
 		}
 	}
 	prefetch.Values(slots)
@@ -52,10 +52,10 @@ func (t *Table) PrepareLookups(addresses []*protocol.Address) {
 	for _, address := range addresses {
 		index := uint32(recordstore.ListHeadIndex)
 		if address.Shard == t.Shard {
-			index = t.Index.guessRecord(t.Index.hashKey(&address.KeyHash))
+			index = t.index.guessRecord(t.index.hashKey(&address.KeyHash))
 			records = append(records, t.GetRecord(index))
 		}
-		*t.GetGuess(address) = index
+		*t.getGuess(address) = index
 	}
 	prefetch.Values(records)
 }

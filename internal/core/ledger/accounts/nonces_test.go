@@ -34,22 +34,22 @@ func listGroupHashes(set *nonceset.Set) (hashes []byte) {
 func TestGroupedNoncesMatchTheFlatListAndKeepOlderCopies(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const index = 1
-		table, err := AllocateAccounts(0, make(protocol.Allocations, 1), 1)
+		table, err := NewGenesisTable(0, make(protocol.Allocations, 1), protocol.LayoutSplit, 1)
 		require.NoError(t, err)
 		var expected protocol.Nonces
 		for range 12 {
 			previous := table.ReadExtension(index)
 			previousRanges := previous.UnusedNonces.ListRanges()
 			previousHashes := listGroupHashes(&previous.UnusedNonces)
-			table.BeginBlock(nil)
-			for range 8 {
-				nonce := drawNonce(t, &expected)
-				require.Equal(t, expected.Unused.Contains(nonce), table.ReadExtension(index).UnusedNonces.Contains(nonce))
-				if expected.CanUse(nonce) {
-					require.Equal(t, expected.Use(nonce), table.UseNonce(index, nonce))
+			runBlock(table, protocol.LayoutSplit, func() {
+				for range 8 {
+					nonce := drawNonce(t, &expected)
+					require.Equal(t, expected.Unused.Contains(nonce), table.ReadExtension(index).UnusedNonces.Contains(nonce))
+					if expected.CanUse(nonce) {
+						require.Equal(t, expected.Use(nonce), table.UseNonce(index, nonce))
+					}
 				}
-			}
-			table.FinishBlock(nil, 1)
+			})
 			require.Equal(t, append(protocol.NonceRanges(nil), expected.Unused...), table.CopyAccount(index).Nonces.Unused)
 			require.Equal(t, expected.Unused.ComputeHash(), table.ReadExtension(index).UnusedNonces.Hash)
 			require.Equal(t, previousRanges, previous.UnusedNonces.ListRanges())

@@ -5,181 +5,222 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
-	"github.com/nalora/nalora/internal/core/ledger/hashtable"
+	"github.com/nalora/nalora/internal/core/ledger/merkle"
+	"github.com/nalora/nalora/internal/core/ledger/paged"
+	"github.com/nalora/nalora/internal/core/ledger/pagestore"
 	"github.com/nalora/nalora/internal/core/ledger/parallel"
+	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
 )
 
-// Pager keeps the pages of idle accounts out of memory. An absent page is its content in table with its delta on top,
+// pager keeps the pages of idle accounts out of memory. An absent page is its content in stored with its delta on top,
 // and its accounts are not in the accountIndex. The first page, and a last page that is not full, are never absent.
-type Pager struct {
-	// Mutex is held while a page is installed or evicted or table changes, and by a Snapshot while it looks at them.
-	Mutex   sync.Mutex
-	Table   *PageTable // Nil if the state has no indexed checkpoint.
-	Changes *ChangeSet // Since the version of table.
+type pager struct {
+	// mutex is held while a page is installed or evicted or stored changes, and by a View while it looks at them.
+	mutex   sync.Mutex
+	stored  *pagestore.Table // Nil if the table has no indexed checkpoint.
+	changes *ChangeSet       // Since the version of stored.
 
-	Deltas           map[uint32]recordstore.PageDelta // By page index.
-	DeltaRecordCount int
+	deltas           map[uint32]recordstore.PageDelta // By page index.
+	deltaRecordCount int
 
 	// residentWeight is the sum of the weights of the resident extensions, and peakWeight its highest value so far.
 	residentWeight, peakWeight int
 
-	AbsentCount      int
-	MaxResidentCount int // Zero means no limit.
-	// Queue holds the resident pages from 1 to LastQueuedPage, in the order of their eviction.
-	Queue          []uint32
-	LastQueuedPage uint32
-	loadedCount    int // Since the last eviction.
-	ReaderCount    int
-	// runUnlocked is set while a block executes. It lets the snapshots advance during a read.
-	runUnlocked func(read func())
+	absentCount      int
+	maxResidentCount int // Zero means no limit.
+	// queue holds the resident pages from 1 to lastQueuedPage, in the order of their eviction.
+	queue           []uint32
+	lastQueuedPage  uint32
+	loadedCount     int // Since the last eviction.
+	nextPreloadPage uint32
+	readerCount     int
+	recordAllocator paged.Allocator[recordstore.Page]
+	nodeAllocator   paged.Allocator[merkle.Page]
 }
 
-func (p *Pager) addResidentWeight(weight int) {
+func (p *pager) addResidentWeight(weight int) {
 	p.residentWeight += weight
 	p.peakWeight = max(p.peakWeight, p.residentWeight)
 }
 
-// LoadParties loads the senders of transactions, and the recipients of those that authorize accepts now. The others pay no fee.
-func (t *Table) LoadParties(transactions []*protocol.Transaction, authorize func(*protocol.Transaction) (uint32, error)) {
-	if t.LoadSenders(transactions); t.Pager.AbsentCount == 0 {
-		return
-	}
-	var addresses []protocol.Address
-	for _, transaction := range transactions {
-		if !t.IsUnknown(&transaction.Recipient) {
-			continue
+// SetReaderCount lets readerCount goroutines read absent accounts at a time.
+func (t *Table) SetReaderCount(readerCount int) { t.pager.readerCount = readerCount }
+
+// ExtendCheckpoint runs extend, which may modify the table's checkpoint, while no view reads that.
+func (t *Table) ExtendCheckpoint(extend func()) {
+	t.pager.mutex.Lock()
+	defer t.pager.mutex.Unlock()
+	extend()
+}
+
+// UseCheckpoint makes the table read absent accounts through stored. Its version must not be older than that of the previous
+// one, and changes must have started at it.
+func (t *Table) UseCheckpoint(stored *pagestore.Table, changes *ChangeSet) {
+	p := &t.pager
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	changes.referenceCount++
+	p.changes.Release()
+	p.stored, p.changes = stored, changes
+	p.trimDeltas()
+	t.order.ReplaceRuns(stored.Order)
+	for int(p.lastQueuedPage)+1 < stored.Size/pageLength {
+		if p.lastQueuedPage++; t.Pages[p.lastQueuedPage] != nil {
+			p.queue = append(p.queue, p.lastQueuedPage)
 		}
-		if _, err := authorize(transaction); err == nil {
-			addresses = append(addresses, transaction.Recipient)
+	}
+}
+
+// IsNonResident reports whether address is of this shard, and its account does not exist or is not in memory.
+func (t *Table) IsNonResident(address *protocol.Address) bool {
+	return address.Shard == t.Shard && t.index.findRecord(&t.Store, &address.KeyHash) == listHeadIndex
+}
+
+// LoadAccounts loads those accounts that exist at the results of getAddress for the positions below count, for which isNeeded holds
+// unless that is nil. It can miss an account, which FindAccount then loads.
+func (t *Table) LoadAccounts(count int, getAddress func(position int) *protocol.Address, isNeeded func(position int) bool) {
+	var unknown []protocol.Address
+	for begin := 0; begin < count && t.pager.absentCount > 0; begin += 2 * prefetch.BatchSize {
+		batch := make([]*protocol.Address, 0, 2*prefetch.BatchSize)
+		for position := begin; position < min(count, begin+cap(batch)); position++ {
+			batch = append(batch, getAddress(position))
+		}
+		t.PrefetchSlots(batch)
+		for offset, address := range batch {
+			isUnknown := address.Shard == t.Shard && t.index.guessRecord(t.index.hashKey(&address.KeyHash)) == listHeadIndex
+			if isUnknown && (isNeeded == nil || isNeeded(begin+offset)) {
+				unknown = append(unknown, *address)
+			}
 		}
 	}
-	t.loadAccounts(addresses)
+	if len(unknown) > 0 {
+		t.loadAccounts(unknown)
+	}
 }
 
-// IsUnknown reports whether address is of this shard and has no resident account.
-func (t *Table) IsUnknown(address *protocol.Address) bool {
-	return address.Shard == t.Shard && t.Index.findRecord(&t.Store, &address.KeyHash) == recordstore.ListHeadIndex
-}
-
-// LoadRecipients loads the accounts that entries credit.
-func (t *Table) LoadRecipients(entries []protocol.OutboxEntry) {
-	if t.Pager.AbsentCount == 0 {
-		return
-	}
-	addresses := make([]protocol.Address, len(entries))
-	for position := range entries {
-		addresses[position] = entries[position].Recipient
-	}
-	t.loadAccounts(addresses)
-}
-
-// LoadSenders loads the senders of transactions.
-func (t *Table) LoadSenders(transactions []*protocol.Transaction) {
-	if t.Pager.AbsentCount == 0 {
-		return
-	}
-	addresses := make([]protocol.Address, 0, len(transactions))
-	for _, transaction := range transactions {
-		addresses = append(addresses, transaction.Sender)
-	}
-	t.loadAccounts(addresses)
-}
-
-// loadAccounts loads those of the accounts at addresses that exist. It overwrites addresses.
+// loadAccounts loads those of the accounts at addresses that exist.
 func (t *Table) loadAccounts(addresses []protocol.Address) {
-	addresses = slices.DeleteFunc(addresses, func(address protocol.Address) bool { return !t.IsUnknown(&address) })
 	hashes, candidates := protocol.HashEach(addresses), make([][]uint32, len(addresses))
-	t.runReads(len(hashes), func(begin, end int) {
+	t.runReads(t.pager.readerCount, len(hashes), pagestore.MaxBatchPages, func(begin, end int) {
 		for position := begin; position < end; position++ {
-			candidates[position] = t.Order.ListCandidates(&hashes[position])
+			candidates[position] = t.order.ListCandidates(&hashes[position])
 		}
 	})
+	for position := range addresses {
+		if block := &t.block; len(candidates[position]) == 0 && block.undo != nil {
+			if block.missingKeyHashes == nil {
+				block.missingKeyHashes = map[[20]byte]struct{}{}
+			}
+			block.missingKeyHashes[addresses[position].KeyHash] = struct{}{}
+		}
+	}
 	t.loadRecords(slices.Concat(candidates...))
 }
 
 // loadRecords loads the pages of the records at indexes. Outside a block it can evict any other page.
 func (t *Table) loadRecords(indexes []uint32) {
-	if t.Pager.runUnlocked == nil {
-		t.EvictPages()
+	if t.block.undo == nil {
+		t.evictPages()
 	}
 	var pageIndexes []uint32
 	for _, index := range indexes {
-		if t.Pages[index/recordstore.RecordsPerPage] == nil {
-			pageIndexes = append(pageIndexes, index/recordstore.RecordsPerPage)
+		if t.Pages[index/pageLength] == nil {
+			pageIndexes = append(pageIndexes, index/pageLength)
 		}
 	}
 	if len(pageIndexes) == 0 {
 		return
 	}
 	slices.Sort(pageIndexes)
-	pageIndexes = slices.Compact(pageIndexes)
-	reads := make([]PageRead, len(pageIndexes))
-	t.runReads(len(reads), func(begin, end int) { t.readAbsentPages(reads[begin:end], pageIndexes[begin:end]) })
-	for position := range reads {
-		t.InstallPage(&reads[position])
-	}
-	t.Pager.Queue = append(t.Pager.Queue, pageIndexes...)
-	t.Pager.loadedCount += len(reads)
+	pages := t.allocatePages(slices.Compact(pageIndexes))
+	t.runReads(t.pager.readerCount, len(pages), pagestore.MaxBatchPages, func(begin, end int) { t.newBatch(pages[begin:end]).MustRead() })
+	t.installPages(pages)
 }
 
-// runReads is parallel.RunRanges for tasks that can panic with ErrUnreadableState. It moves a panic to the caller's goroutine.
-// A range has at most maxGroupPages reads.
-func (t *Table) runReads(readCount int, runTask func(begin, end int)) {
-	rangeLength := min(maxGroupPages, 1+readCount/max(1, t.Pager.ReaderCount))
+// allocatePages returns the memory for the pages at pageIndexes.
+func (t *Table) allocatePages(pageIndexes []uint32) []pagestore.Page {
+	p, pages := &t.pager, make([]pagestore.Page, len(pageIndexes))
+	liveCount := min(t.Size, cmp.Or(p.maxResidentCount, t.Size)) / pageLength
+	for position, pageIndex := range pageIndexes {
+		pages[position] = pagestore.Page{
+			Index: pageIndex, Records: p.recordAllocator.Allocate(liveCount), Nodes: p.nodeAllocator.Allocate(liveCount),
+		}
+	}
+	return pages
+}
+
+// newBatch returns the read of absent pages.
+func (t *Table) newBatch(pages []pagestore.Page) *pagestore.Batch {
+	for position := range pages {
+		page := &pages[position]
+		page.Roots, page.Delta = t.tree.GetPageRoots(page.Index), t.pager.deltas[page.Index]
+	}
+	return t.pager.stored.NewBatch(t.Shard, t.tree.Layout, pages)
+}
+
+// runReads divides readCount reads of the checkpoint among readerCount goroutines, in ranges of at most maxRangeLength. It moves a
+// panic with ErrUnreadableState to the caller's goroutine.
+func (t *Table) runReads(readerCount, readCount, maxRangeLength int, runTask func(begin, end int)) {
+	rangeLength := min(maxRangeLength, 1+readCount/max(1, readerCount))
 	failures := make([]any, 1+readCount/rangeLength)
-	runTasks := func() {
-		parallel.RunRanges(t.Pager.ReaderCount, readCount, rangeLength, func(begin, end int) {
-			defer func() { failures[begin/rangeLength] = recover() }()
-			runTask(begin, end)
-		})
+	// A block that mostly reads pages would otherwise starve the checkpoint that frees its memory.
+	if t.block.undo != nil && readCount > 1 && t.exceedsResidentLimit() {
+		t.saveForViews()
+		t.mutex.Unlock()
+		defer t.mutex.Lock()
 	}
-	if t.Pager.runUnlocked != nil && readCount > 1 {
-		t.Pager.runUnlocked(runTasks)
-	} else {
-		runTasks()
-	}
+	parallel.RunRanges(readerCount, readCount, rangeLength, func(begin, end int) {
+		defer func() { failures[begin/rangeLength] = recover() }()
+		runTask(begin, end)
+	})
 	if failure := cmp.Or(failures...); failure != nil {
 		panic(failure)
 	}
 }
 
-// PrepareRead returns the read of the absent page at pageIndex.
-func (t *Table) PrepareRead(pageIndex uint32) *PageRead {
-	read := t.Pager.Table.prepareRead(t.Shard, t.Tree, pageIndex, nil)
-	read.delta = t.Pager.Deltas[pageIndex]
-	return &read
-}
-
-func (t *Table) readAbsentPage(pageIndex uint32) *PageRead {
-	read := t.PrepareRead(pageIndex)
-	checkpointio.AbortOnError(read.Storage, read.ReadPage())
-	return read
-}
-
-// InstallPage makes the page of a finished read resident.
-func (t *Table) InstallPage(read *PageRead) {
-	t.Pager.Mutex.Lock()
-	defer t.Pager.Mutex.Unlock()
-	t.Pages[read.PageIndex], t.Extensions[read.PageIndex] = read.Records.Pages[0], read.Records.Extensions[0]
-	t.Pager.addResidentWeight(t.Extensions[read.PageIndex].SumWeights())
-	t.Tree.SetPage(read.PageIndex, read.nodes)
-	t.Index.visitPage(&t.Store, read.PageIndex, (*hashtable.Set).InsertSlot)
-	t.Pager.setDelta(read.PageIndex, nil)
-	t.Pager.AbsentCount--
-}
-
-// SumBalances returns the sum of all balances, modulo 2^64. It leaves absent pages absent.
-func (t *Table) SumBalances() (amount uint64) {
-	for pageIndex, records := range t.Pages[:recordstore.CountPages(t.Size)] {
-		if records == nil {
-			records = t.readAbsentPage(uint32(pageIndex)).Records.Pages[0]
-		}
-		for offset := range min(recordstore.RecordsPerPage, t.Size-pageIndex*recordstore.RecordsPerPage) {
-			amount += records[offset].Balance
+func (t *Table) installPages(pages []pagestore.Page) {
+	p := &t.pager
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for position := range pages {
+		page := &pages[position]
+		t.Pages[page.Index], t.Extensions[page.Index] = page.Records, page.Extensions
+		p.addResidentWeight(page.Extensions.SumWeights())
+		t.tree.SwapNodes(page.Index, page.Nodes)
+		p.setDelta(page.Index, nil)
+		if page.Index > 0 && page.Index <= p.lastQueuedPage {
+			p.queue = append(p.queue, page.Index)
 		}
 	}
-	return amount
+	t.index.insertPages(&t.Store, pages, p.readerCount)
+	p.absentCount -= len(pages)
+	p.loadedCount += len(pages)
+}
+
+// visitSpans calls visit concurrently for each span, on at most coreCount cores. It leaves absent pages absent.
+func (t *Table) visitSpans(coreCount int, visit func(span *recordstore.Store)) {
+	t.runReads(coreCount, (t.Size+SpanSize-1)/SpanSize, 1, func(span, _ int) {
+		buffer := spanPool.Get().(*recordstore.Store)
+		defer spanPool.Put(buffer)
+		records := &recordstore.Store{Shard: t.Shard, FirstLeaf: span * SpanSize, Size: min(SpanSize, t.Size-span*SpanSize)}
+		begin, end := span*PagesPerSpan, span*PagesPerSpan+recordstore.CountPages(records.Size)
+		records.Pages, records.Extensions = slices.Clone(t.Pages[begin:end]), slices.Clone(t.Extensions[begin:end])
+		var absentPages []pagestore.Page
+		for offset := range records.Pages {
+			if records.Pages[offset] == nil {
+				buffer.AllocatePages((offset + 1) * pageLength)
+				records.Pages[offset] = buffer.Pages[offset]
+				absentPages = append(absentPages, pagestore.Page{Index: uint32(begin + offset), Records: buffer.Pages[offset]})
+			}
+		}
+		if len(absentPages) > 0 {
+			t.newBatch(absentPages).MustRead()
+		}
+		for position := range absentPages {
+			records.Extensions[absentPages[position].Index%PagesPerSpan] = absentPages[position].Extensions
+		}
+		visit(records)
+	})
 }

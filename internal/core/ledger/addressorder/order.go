@@ -68,30 +68,19 @@ func SortPrefixes(prefixes []uint64, coreCount int) []Entry {
 	return entries
 }
 
-// SortAddresses returns an entry for each of addressHashes, in ascending order of the whole hashes.
-func SortAddresses(addressHashes []protocol.Hash, coreCount int) []Entry {
-	prefixes := make([]uint64, len(addressHashes))
-	for index := range addressHashes {
-		prefixes[index] = binary.BigEndian.Uint64(addressHashes[index][:])
-	}
-	entries := SortPrefixes(prefixes, coreCount)
-	for begin, end := 0, 1; begin < len(entries); begin, end = end, end+1 {
-		for end < len(entries) && entries[end].GetPrefix() == entries[begin].GetPrefix() {
-			end++
-		}
-		if end-begin > 1 {
-			slices.SortFunc(entries[begin:end], func(first, second Entry) int {
-				return bytes.Compare(addressHashes[first.Index][:], addressHashes[second.Index][:])
-			})
-		}
+// SortPrefixesFrom is SortPrefixes on one core for the records from firstIndex on.
+func SortPrefixesFrom(firstIndex int, prefixes []uint64) []Entry {
+	entries := SortPrefixes(prefixes, 1)
+	for position := range entries {
+		entries[position].Index += uint32(firstIndex)
 	}
 	return entries
 }
 
 // Order finds the links of protocol.AccountLink, and the accounts that are absent from memory.
 type Order struct {
-	Runs    []FrozenRun // Oldest first. They hold only committed accounts.
-	Created *btree.BTreeG[Entry]
+	runs    []FrozenRun // Oldest first. They hold only committed accounts.
+	created *btree.BTreeG[Entry]
 }
 
 // FrozenRun is an immutable run with the records from the previous run's EndIndex up to its own.
@@ -100,25 +89,44 @@ type FrozenRun struct {
 	EndIndex int
 }
 
-// NewEntryTree returns an empty mutable Run.
-func NewEntryTree() *btree.BTreeG[Entry] {
+// newEntryTree returns an empty mutable Run.
+func newEntryTree() *btree.BTreeG[Entry] {
 	return btree.NewBTreeGOptions(Entry.isBefore, btree.Options{NoLocks: true})
 }
 
 // NewOrder takes ownership of sorted, which holds the last records of a state with size records.
 func NewOrder(sorted []Entry, size int) Order {
-	return Order{[]FrozenRun{{SliceRun(sorted), size}}, NewEntryTree()}
+	return Order{[]FrozenRun{{SliceRun(sorted), size}}, newEntryTree()}
+}
+
+// InsertEntry adds the entry of a new account.
+func (o *Order) InsertEntry(entry Entry) { o.created.Set(entry) }
+
+// DeleteEntry removes the entry of an account that is not committed.
+func (o *Order) DeleteEntry(entry Entry) { o.created.Delete(entry) }
+
+// Freeze returns runs that hold exactly the first committedSize records. speculative holds the entries of the others.
+func (o *Order) Freeze(committedSize int, speculative []Entry) []FrozenRun {
+	if committedSize > o.runs[len(o.runs)-1].EndIndex {
+		frozen := o.created
+		o.runs, o.created = append(o.runs, FrozenRun{frozen, committedSize}), newEntryTree()
+		for _, entry := range speculative {
+			frozen.Delete(entry)
+			o.created.Set(entry)
+		}
+	}
+	return o.runs
 }
 
 // ReplaceRuns substitutes merged for the runs that it has been merged from.
 func (o *Order) ReplaceRuns(merged FrozenRun) {
 	runs := []FrozenRun{merged}
-	for _, run := range o.Runs {
+	for _, run := range o.runs {
 		if run.EndIndex > merged.EndIndex {
 			runs = append(runs, run)
 		}
 	}
-	o.Runs = runs
+	o.runs = runs
 }
 
 // ListCandidates returns the indexes of the entries with the prefix of addressHash.
@@ -136,10 +144,10 @@ func (o *Order) ListCandidates(addressHash *protocol.Hash) (indexes []uint32) {
 
 // visitRuns calls a method of Run on each run and on created.
 func (o *Order) visitRuns(method func(Run, Entry, func(Entry) bool), pivot Entry, visit func(Entry) bool) {
-	for _, run := range o.Runs {
+	for _, run := range o.runs {
 		method(run.Run, pivot, visit)
 	}
-	method(o.Created, pivot, visit)
+	method(o.created, pivot, visit)
 }
 
 // ListNeighbors returns the indexes of the entries with the prefix of addressHash, and with the nearest

@@ -16,8 +16,8 @@ import (
 const (
 	orderBlockLength  = 128
 	encodedEntryBytes = 12
-	// OrderRecordLength is the number of entries in one record of a checkpoint.
-	OrderRecordLength = 128 * orderBlockLength
+	// recordLength is the number of entries in one record of a checkpoint.
+	recordLength = 128 * orderBlockLength
 )
 
 // Run is a sorted set of entries. Each method visits the entries from pivot on, inclusive, until visitEntry returns false.
@@ -26,7 +26,7 @@ type Run interface {
 	Descend(pivot Entry, visitEntry func(Entry) bool)
 }
 
-// SliceRun is an Run in memory.
+// SliceRun is a Run in memory.
 type SliceRun []Entry
 
 // countBefore returns the number of entries before pivot. It searches outwards from where evenly distributed hashes put it.
@@ -57,14 +57,14 @@ func (r SliceRun) Descend(pivot Entry, visitEntry func(Entry) bool) {
 // orderBlock locates at most orderBlockLength consecutive entries in a checkpoint.
 type orderBlock struct {
 	position             uint64
-	EntryCount, checksum uint32
+	entryCount, checksum uint32
 }
 
-// StoredRun is an Run in a checkpoint.
+// StoredRun is a Run in a checkpoint.
 type StoredRun struct {
 	Storage      checkpointio.Storage
-	Blocks       []orderBlock
-	FirstEntries SliceRun // Of each block.
+	blocks       []orderBlock
+	firstEntries SliceRun // Of each block.
 }
 
 func (e Entry) appendEncoding(output []byte) []byte {
@@ -83,31 +83,61 @@ func (r *StoredRun) AppendEntries(entries []Entry, position uint64) []byte {
 		for _, entry := range block {
 			record = entry.appendEncoding(record)
 		}
-		r.Blocks = append(r.Blocks, orderBlock{position + uint64(offset), uint32(len(block)), crc32.ChecksumIEEE(record[offset:])})
-		r.FirstEntries = append(r.FirstEntries, block[0])
+		r.blocks = append(r.blocks, orderBlock{position + uint64(offset), uint32(len(block)), crc32.ChecksumIEEE(record[offset:])})
+		r.firstEntries = append(r.firstEntries, block[0])
 	}
 	return record
+}
+
+// WriteEntries extends the run by entries, and stores them with writer.
+func (r *StoredRun) WriteEntries(entries []Entry, writer checkpointio.RecordWriter) error {
+	for batch := range slices.Chunk(entries, recordLength) {
+		if err := writer.WriteRecord(r.AppendEntries(batch, writer.GetPosition())); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CountEntries returns the number of entries.
+func (r *StoredRun) CountEntries() (count int) {
+	for _, block := range r.blocks {
+		count += int(block.entryCount)
+	}
+	return count
+}
+
+// VerifyBlocks reads all entries, and verifies their checksums.
+func (r *StoredRun) VerifyBlocks() (err error) {
+	var buffer []byte
+	for index := 0; index < len(r.blocks) && err == nil; index++ {
+		_, err = r.readBlock(index, &buffer)
+	}
+	return err
 }
 
 // Code implements codec.Value. It codes the locations of the blocks.
 func (r *StoredRun) Code(c *codec.Codec) {
 	const maxBlockCount = 1 << 32 / orderBlockLength
 	c.Tag(checkpointio.TagOrderBlocks)
-	codec.List(c, &r.Blocks, maxBlockCount, func(block *orderBlock, c *codec.Codec) {
+	codec.List(c, &r.blocks, maxBlockCount, func(block *orderBlock, c *codec.Codec) {
 		c.Varint(&block.position)
-		checkpointio.CodeUint32(c, &block.EntryCount, &block.checksum)
+		checkpointio.CodeUint32(c, &block.entryCount, &block.checksum)
 	})
-	codec.List(c, (*[]Entry)(&r.FirstEntries), maxBlockCount, func(entry *Entry, c *codec.Codec) {
+	codec.List(c, (*[]Entry)(&r.firstEntries), maxBlockCount, func(entry *Entry, c *codec.Codec) {
 		checkpointio.CodeUint32(c, &entry.prefixHigh, &entry.prefixLow, &entry.Index)
 	})
+	if len(r.blocks) != len(r.firstEntries) {
+		c.Failf("address order has %d blocks and %d first entries", len(r.blocks), len(r.firstEntries))
+	}
 }
 
 var orderBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// ReadBlock returns the content of a block in *buffer.
-func (r *StoredRun) ReadBlock(blockIndex int, buffer *[]byte) ([]byte, error) {
-	block := r.Blocks[blockIndex]
-	byteCount := int(block.EntryCount * encodedEntryBytes)
+// readBlock returns the content of a block in *buffer.
+func (r *StoredRun) readBlock(blockIndex int, buffer *[]byte) ([]byte, error) {
+	block := r.blocks[blockIndex]
+	byteCount := int(block.entryCount * encodedEntryBytes)
 	*buffer = slices.Grow((*buffer)[:0], byteCount)
 	encoded := (*buffer)[:byteCount]
 	if _, err := r.Storage.ReadAt(encoded, int64(block.position)); err != nil {
@@ -123,8 +153,8 @@ func (r *StoredRun) ReadBlock(blockIndex int, buffer *[]byte) ([]byte, error) {
 func (r *StoredRun) visitEntries(pivot Entry, step int, visitEntry func(Entry) bool) {
 	buffer := orderBufferPool.Get().(*[]byte)
 	defer orderBufferPool.Put(buffer)
-	for blockIndex := max(0, r.FirstEntries.countBefore(pivot)-1); blockIndex >= 0 && blockIndex < len(r.Blocks); blockIndex += step {
-		encoded, err := r.ReadBlock(blockIndex, buffer)
+	for blockIndex := max(0, r.firstEntries.countBefore(pivot)-1); blockIndex >= 0 && blockIndex < len(r.blocks); blockIndex += step {
+		encoded, err := r.readBlock(blockIndex, buffer)
 		checkpointio.AbortOnError(r.Storage, err)
 		count := len(encoded) / encodedEntryBytes
 		position := sort.Search(count, func(index int) bool { return !decodeOrderEntry(encoded[index*encodedEntryBytes:]).isBefore(pivot) })
@@ -146,20 +176,20 @@ func (r *StoredRun) Descend(pivot Entry, visitEntry func(Entry) bool) {
 	r.visitEntries(pivot.GetSuccessor(), -1, visitEntry)
 }
 
-// MergeRuns returns the first OrderRecordLength entries of runs from pivot on.
+// MergeRuns returns the first recordLength entries of runs from pivot on.
 func MergeRuns(runs []FrozenRun, pivot Entry) (merged []Entry) {
 	for _, run := range runs {
 		previous := merged
-		merged = make([]Entry, 0, OrderRecordLength+len(previous))
+		merged = make([]Entry, 0, recordLength+len(previous))
 		run.Ascend(pivot, func(entry Entry) bool {
 			for ; len(previous) > 0 && previous[0].isBefore(entry); previous = previous[1:] {
 				merged = append(merged, previous[0])
 			}
 			merged = append(merged, entry)
-			return len(merged) < OrderRecordLength
+			return len(merged) < recordLength
 		})
 		merged = append(merged, previous...)
-		merged = merged[:min(len(merged), OrderRecordLength)]
+		merged = merged[:min(len(merged), recordLength)]
 	}
 	return merged
 }

@@ -20,9 +20,13 @@ func TestSelectLinkTellsApartHashesWithOnePrefix(t *testing.T) {
 		addressHashes := append([]protocol.Hash{{}}, rapid.SliceOfDistinct(hashes, rapid.ID).Draw(t, "addresses")...)
 		sought := hashes.Draw(t, "sought")
 		initialCount := rapid.IntRange(1, len(addressHashes)).Draw(t, "initialCount")
-		order := NewOrder(SortAddresses(addressHashes[:initialCount], 1), initialCount)
+		var prefixes []uint64
+		for index := range initialCount {
+			prefixes = append(prefixes, NewEntry(&addressHashes[index], 0).GetPrefix())
+		}
+		order := NewOrder(SortPrefixes(prefixes, 1), initialCount)
 		for index := initialCount; index < len(addressHashes); index++ {
-			order.Created.Set(NewEntry(&addressHashes[index], uint32(index)))
+			order.InsertEntry(NewEntry(&addressHashes[index], uint32(index)))
 		}
 		neighbors := order.ListNeighbors(&sought)
 		var neighborHashes []protocol.Hash
@@ -47,11 +51,11 @@ func (readerStorage) ReportFailure(error) {}
 
 func TestRunsOfUnevenPrefixesVisitTheSameEntriesAsATree(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	prefixes := make([]uint64, OrderRecordLength+1000)
+	prefixes := make([]uint64, recordLength+1000)
 	for index := range prefixes {
 		prefixes[index] = random.Uint64()>>random.IntN(64) ^ -uint64(index%3/2)
 	}
-	sorted, expected := SliceRun(SortPrefixes(prefixes, 2)), NewEntryTree()
+	sorted, expected := SliceRun(SortPrefixes(prefixes, 2)), newEntryTree()
 	var parts [3]SliceRun
 	for _, entry := range sorted {
 		expected.Set(entry)

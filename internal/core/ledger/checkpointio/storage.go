@@ -53,3 +53,12 @@ func CodeUint32(c *codec.Codec, values ...*uint32) {
 		}
 	}
 }
+
+// RecordWriter stores the records of a checkpoint in order.
+type RecordWriter interface {
+	// GetPosition returns the position at which WriteRecord stores the first byte of the next record.
+	GetPosition() uint64
+	WriteRecord(record []byte) error
+	// OpenStorage returns a reader of the records so far.
+	OpenStorage() (Storage, error)
+}

@@ -9,38 +9,38 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// Authorizer decides which transactions one block skips.
-type Authorizer struct {
-	Accounts   *accounts.Table
-	RecentKeys *recentkeys.Index
-	Parent     *Version
-	BlockTime  protocol.Timestamp
-	Rules      *protocol.Rules
+// authorizer decides which transactions one block skips.
+type authorizer struct {
+	accounts   *accounts.Table
+	recentKeys *recentkeys.Index
+	parent     *Version
+	blockTime  protocol.Timestamp
+	rules      *protocol.Rules
 }
 
-// AuthorizeTransaction returns the sender's index, or the reason to skip transaction. It formats no
+// authorizeTransaction returns the sender's index, or the reason to skip transaction. It formats no
 // message for the reasons that a flood of retries causes. Of several reasons it returns a permanent one,
 // and that of checkReplay before ErrExpired, because the transaction may then have a receipt.
-func (a *Authorizer) AuthorizeTransaction(transaction *protocol.Transaction) (uint32, error) {
+func (a *authorizer) authorizeTransaction(transaction *protocol.Transaction) (uint32, error) {
 	if err := a.validateContent(&transaction.TransactionContent); err != nil {
 		return 0, err
 	}
-	if transaction.Sender.Shard != a.Accounts.Shard {
+	if transaction.Sender.Shard != a.accounts.Shard {
 		return 0, ErrWrongShard
 	}
-	index, isFound := a.Accounts.FindAccount(&transaction.Sender)
+	index, isFound := a.accounts.FindAccount(&transaction.Sender)
 	if !isFound {
 		index = recordstore.ListHeadIndex // Its record has no used nonce or key.
 	}
 	if err := a.checkReplay(index, transaction); err != nil {
 		return 0, err
 	}
-	sender, extended := a.Accounts.GetRecord(index), a.Accounts.ReadExtension(index)
-	isKeyed, fee := !transaction.PaymentKey.IsZero(), computeFee(a.Parent, sender, transaction)
+	sender, extended := a.accounts.GetRecord(index), a.accounts.ReadExtension(index)
+	isKeyed, fee := !transaction.PaymentKey.IsZero(), computeFee(a.parent, sender, transaction)
 	switch {
-	case transaction.ValidUntil < a.BlockTime:
+	case transaction.ValidUntil < a.blockTime:
 		return 0, ErrExpired
-	case transaction.ValidUntil > a.BlockTime.Add(protocol.MaxValidity):
+	case transaction.ValidUntil > a.blockTime.Add(protocol.MaxValidity):
 		return 0, ErrValidityTooLong
 	case !isFound:
 		return 0, ErrUnknownSender
@@ -55,13 +55,13 @@ func (a *Authorizer) AuthorizeTransaction(transaction *protocol.Transaction) (ui
 	case sender.Balance < fee:
 		return 0, ErrCannotPayFee
 	case extended.Controls != nil:
-		return index, checkControls(extended.Controls, transaction, fee, a.BlockTime)
+		return index, checkControls(extended.Controls, transaction, fee, a.blockTime)
 	}
 	return index, nil
 }
 
-func (a *Authorizer) validateContent(content *protocol.TransactionContent) error {
-	if !a.Rules.AcceptsFeeLimits {
+func (a *authorizer) validateContent(content *protocol.TransactionContent) error {
+	if !a.rules.AcceptsFeeLimits {
 		if content.HasMaxFee {
 			return fmt.Errorf("%w: a block of version 1 takes no transaction of version 2", ErrUnsupportedVersion)
 		}
@@ -69,20 +69,20 @@ func (a *Authorizer) validateContent(content *protocol.TransactionContent) error
 		content = new(*content)
 		content.Nonce = min(content.Nonce, protocol.KeyedNonceBase)
 	}
-	return content.Validate(a.Parent.Header.Network, len(a.Parent.Channels))
+	return content.Validate(a.parent.Header.Network, len(a.parent.Channels))
 }
 
 // checkReplay returns an error unless the payment key of transaction, or without one its nonce, is known to be unused.
-func (a *Authorizer) checkReplay(senderIndex uint32, transaction *protocol.Transaction) error {
-	sender := a.Accounts.GetRecord(senderIndex)
+func (a *authorizer) checkReplay(senderIndex uint32, transaction *protocol.Transaction) error {
+	sender := a.accounts.GetRecord(senderIndex)
 	switch keyCount := sender.PaymentKeys.Count; {
 	case transaction.PaymentKey.IsZero():
-		if transaction.Nonce <= sender.HighestNonce && !a.Accounts.ReadExtension(senderIndex).UnusedNonces.Contains(transaction.Nonce) {
+		if transaction.Nonce <= sender.HighestNonce && !a.accounts.ReadExtension(senderIndex).UnusedNonces.Contains(transaction.Nonce) {
 			return ErrNonceUsed
 		}
-	case a.RecentKeys.ContainsKey(&recentkeys.Key{PaymentKey: transaction.PaymentKey, AccountIndex: senderIndex}):
+	case a.recentKeys.ContainsKey(&recentkeys.Key{PaymentKey: transaction.PaymentKey, AccountIndex: senderIndex}):
 		return ErrKeyUsed
-	case transaction.KeyPoint < keyCount-a.RecentKeys.CountKeys(senderIndex):
+	case transaction.KeyPoint < keyCount-a.recentKeys.CountKeys(senderIndex):
 		return ErrStalePoint
 	}
 	return nil

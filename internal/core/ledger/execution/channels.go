@@ -10,7 +10,7 @@ import (
 // appendOutboxEntry hands a transfer to the channel of its recipient's shard, unless that channel is full.
 func (e *execution) appendOutboxEntry(transaction *protocol.Transaction, debit *protocol.Receipt) protocol.RejectionReason {
 	destination := transaction.Recipient.Shard
-	channel := &e.Version.Channels[destination]
+	channel := &e.version.Channels[destination]
 	if channel.CountBacklog() >= protocol.MaxChannelBacklog {
 		return protocol.ReasonChannelFull
 	}
@@ -24,9 +24,9 @@ func (e *execution) appendOutboxEntry(transaction *protocol.Transaction, debit *
 // appendRestartMarkers makes every outbox differ from that of any branch that the order with orderHash has abandoned. No slice of
 // such a branch verifies for a destination that has credited the marker. A full channel takes it too.
 func (e *execution) appendRestartMarkers(orderHash protocol.Hash) {
-	for destination := range e.Version.Channels {
-		if protocol.ShardID(destination) != e.Version.Header.Shard {
-			e.Version.Channels[destination].Outbox.Size++
+	for destination := range e.version.Channels {
+		if protocol.ShardID(destination) != e.version.Header.Shard {
+			e.version.Channels[destination].Outbox.Size++
 			e.outbox.appendEntry(protocol.OutboxEntry{
 				TransactionID: orderHash, Sender: *e.getUnionAccount(), Recipient: e.genesis.Shards[destination].UnionAccount,
 			})
@@ -58,7 +58,7 @@ func (l *outboxLog) hashEntries() {
 
 // extendOutboxes moves the entries of the outboxLog to the result, and computes the roots of their channels.
 func (e *execution) extendOutboxes() {
-	log, result, version := &e.outbox, e.Result, e.Version
+	log, result, version := &e.outbox, e.result, e.version
 	log.hashEntries()
 	for destination := range version.Channels {
 		if count := version.Channels[destination].Outbox.Size - version.Outboxes[destination].Size; count > 0 {

@@ -24,7 +24,7 @@ func checkControls(controls *protocol.Controls, transaction *protocol.Transactio
 // applyLimited is applyOperation for a transaction that an operating key has signed. It counts the fee and the amount of
 // debit against the daily limit.
 func (e *execution) applyLimited(senderIndex uint32, transaction *protocol.Transaction, debit *protocol.Receipt) protocol.RejectionReason {
-	controls, blockTime, amount := e.accounts.ModifyControls(senderIndex), e.Version.Header.Time, debit.Amount
+	controls, blockTime, amount := e.accounts.ModifyControls(senderIndex), e.version.Header.Time, debit.Amount
 	if controls.RecordSpending(blockTime, debit.Fee); amount > controls.ComputeAllowance(blockTime) {
 		return protocol.ReasonDailyLimit
 	}
@@ -65,7 +65,7 @@ func (e *execution) checkOrder(order *protocol.Order) protocol.RejectionReason {
 		return protocol.ReasonNotApproved
 	case order.Nonce != controls.OrderCount+1:
 		return protocol.ReasonOrderNonce
-	case order.ValidUntil < e.Version.Header.Time:
+	case order.ValidUntil < e.version.Header.Time:
 		return protocol.ReasonOrderExpired
 	case controls.IsFrozen && (!order.AffectsOnlyKeys() || !canReplaceKeys):
 		return protocol.ReasonFrozen
@@ -89,12 +89,7 @@ func (e *execution) applyOrder(payload []byte) protocol.RejectionReason {
 		return reason
 	}
 	e.accounts.ModifyControls(index).OrderCount = order.Nonce
-	e.followUp = func() {
-		receipt := e.Receipts.appendReceipt(index, debit.Kind)
-		debit.Account, debit.Sequence, debit.Time = receipt.Account, receipt.Sequence, receipt.Time
-		*receipt = debit
-		e.completeDebit(e.accounts.ModifyRecord(index), transaction, debit.Nonce)
-	}
+	e.effects = append(e.effects, &orderDebit{index, transaction, debit})
 	return protocol.ReasonNone
 }
 
@@ -121,7 +116,7 @@ func (e *execution) applyResolution(
 	case parameters != nil && parameters.Fee > max(registry.Parameters.Fee, e.accounts.GetRecord(senderIndex).Balance-debit.Amount):
 		return protocol.ReasonUnpayableFee
 	}
-	reason := e.staking.ApplyResolution(&resolution, e.Version.Header.Time)
+	reason := e.staking.ApplyResolution(&resolution, e.version.Header.Time)
 	if reason == protocol.ReasonNone && recordsReference {
 		e.accounts.ModifyControls(e.accounts.FindOrCreateAccount(new(action.ComputeRecordAddress()))).OrderCount = 1
 	}
@@ -130,7 +125,7 @@ func (e *execution) applyResolution(
 	case action.Kind == protocol.ActionRedeem:
 		debit.Counterparty, debit.Reference = *e.getUnionAccount(), []byte(action.Reference)
 	default:
-		e.followUp = func() { e.applyAction(action, resolution.Nonce, transaction.ID) }
+		e.effects = append(e.effects, &resolvedAction{action, resolution.Nonce, transaction.ID})
 	}
 	return reason
 }
@@ -152,21 +147,4 @@ func (e *execution) checkAction(action *protocol.AccountAction) protocol.Rejecti
 		return protocol.ReasonSupplyLimit
 	}
 	return protocol.ReasonNone
-}
-
-// applyAction issues, freezes or unfreezes. It creates the account if need be, so that a freeze also holds later credits.
-func (e *execution) applyAction(action *protocol.AccountAction, resolutionNonce uint64, transactionID protocol.Hash) {
-	kind := protocol.ReceiptIssued
-	if action.Kind != protocol.ActionIssue {
-		isFrozen := action.Kind == protocol.ActionFreeze
-		e.accounts.ModifyControls(e.accounts.FindOrCreateAccount(&action.Account)).IsFrozen = isFrozen
-		if kind = protocol.ReceiptUnfrozen; isFrozen {
-			kind = protocol.ReceiptFrozen
-		}
-	}
-	receipt := e.creditAccount(&action.Account, kind, action.Amount)
-	receipt.Operation, receipt.TransactionID, receipt.Counterparty = protocol.KindResolution, transactionID, *e.getUnionAccount()
-	if receipt.Nonce = resolutionNonce; action.Reference != "" {
-		receipt.Reference = []byte(action.Reference)
-	}
 }

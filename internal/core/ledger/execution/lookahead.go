@@ -1,7 +1,6 @@
 package execution
 
 import (
-	"github.com/nalora/nalora/internal/core/ledger/accounts"
 	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
 	"github.com/nalora/nalora/protocol"
@@ -35,29 +34,30 @@ func (e *execution) prefetchTransactions(transactions []*protocol.Transaction, p
 		parties = append(parties, &transaction.Sender, &transaction.Recipient)
 	}
 	e.accounts.PrepareLookups(parties)
-	PrefetchPaymentKeys(e.recentKeys, e.accounts, next)
+	e.prefetchPaymentKeys(next)
 	e.accounts.PrefetchNonces(selectBatch(transactions, position, 0))
 }
 
-// PrefetchPaymentKeys follows PrepareLookups for the senders of transactions.
-func PrefetchPaymentKeys(r *recentkeys.Index, table *accounts.Table, transactions []*protocol.Transaction) {
+// prefetchPaymentKeys follows PrepareLookups for the senders of transactions.
+func (x *Executor) prefetchPaymentKeys(transactions []*protocol.Transaction) {
 	for _, transaction := range transactions {
 		if !transaction.PaymentKey.IsZero() {
-			r.PrefetchKey(&recentkeys.Key{PaymentKey: transaction.PaymentKey, AccountIndex: *table.GetGuess(&transaction.Sender)})
+			x.recentKeys.PrefetchKey(&recentkeys.Key{PaymentKey: transaction.PaymentKey,
+				AccountIndex: x.accounts.GuessIndex(&transaction.Sender)})
 		}
 	}
 }
 
 // prefetchCredits is prefetchTransactions for the entries of a slice, which its verification has just read.
-func prefetchCredits(t *accounts.Table, entries []protocol.OutboxEntry, position int) {
+func (x *Executor) prefetchCredits(entries []protocol.OutboxEntry, position int) {
 	if position == 0 {
 		for distance := 2; distance > 0; distance-- {
-			prefetchCredits(t, entries, -distance*prefetch.BatchSize)
+			x.prefetchCredits(entries, -distance*prefetch.BatchSize)
 		}
 	}
 	buffer := make([]*protocol.Address, 0, prefetch.BatchSize)
-	t.PrefetchSlots(appendRecipients(buffer, selectBatch(entries, position, 2)))
-	t.PrepareLookups(appendRecipients(buffer, selectBatch(entries, position, 1)))
+	x.accounts.PrefetchSlots(appendRecipients(buffer, selectBatch(entries, position, 2)))
+	x.accounts.PrepareLookups(appendRecipients(buffer, selectBatch(entries, position, 1)))
 }
 
 func appendRecipients(recipients []*protocol.Address, entries []protocol.OutboxEntry) []*protocol.Address {

@@ -32,16 +32,16 @@ func advanceSecret(secret protocol.Hash, credited []protocol.Slice, transactionI
 	return protocol.Hash(hasher.Sum(buffer[:0]))
 }
 
-// PrivateState is what a header of version 2 commits to and no proof opens. The secret blinds its hash.
+// PrivateState is what a header from version 2 on commits to and no proof opens. The secret blinds its hash.
 type PrivateState struct {
 	Secret         protocol.Hash
 	RecentKeysHash protocol.Hash
 }
 
-// computeHash returns the last leaf of Header.Channels, which also covers the amounts of channels.
-func (p *PrivateState) computeHash(channels []protocol.Channel) protocol.Hash {
+// computeHash returns the last leaf of Header.Channels, which also covers layout and the amounts of channels.
+func (p *PrivateState) computeHash(layout protocol.StateLayout, channels []protocol.Channel) protocol.Hash {
 	var c codec.Codec
-	c.Tag(tagPrivateState)
+	c.ExtensibleTag(tagPrivateState, layout == protocol.LayoutSplit)
 	p.Secret.Code(&c)
 	p.RecentKeysHash.Code(&c)
 	for index := range channels {

@@ -29,8 +29,9 @@ type unhashedReceipt struct {
 type receiptLog struct {
 	accounts  *accounts.Table
 	blockTime protocol.Timestamp
-	// IsReused overwrites each receipt once it is hashed, instead of returning it.
-	IsReused bool
+	blindFlag recordstore.Flags // Zero in protocol.LayoutPlain.
+	// isReused overwrites each receipt once it is hashed, instead of returning it.
+	isReused bool
 	receipts []protocol.Receipt
 	unhashed []unhashedReceipt // By index into receipts.
 	// readySlots holds the oldest unhashed receipt of each account. A later one needs its hash as PreviousHash.
@@ -41,15 +42,18 @@ type receiptLog struct {
 	coreCount int
 }
 
-func (l *receiptLog) beginBlock(accounts *accounts.Table, blockTime protocol.Timestamp, candidates *protocol.Body, coreCount int) {
-	l.accounts, l.blockTime, l.coreCount = accounts, blockTime, coreCount
+func (l *receiptLog) beginBlock(table *accounts.Table, blockTime protocol.Timestamp, candidates *protocol.Body, coreCount int) {
+	l.accounts, l.blockTime, l.coreCount = table, blockTime, coreCount
+	if l.blindFlag = 0; table.HasBlinds() {
+		l.blindFlag = recordstore.NeedsBlind
+	}
 	l.unhashed, l.freeSlots = l.unhashed[:0], l.freeSlots[:0]
-	if l.IsReused {
+	if l.isReused {
 		return
 	}
 	capacity := CountCredits(candidates) + len(candidates.Transactions) + 1
 	for _, transaction := range candidates.Transactions {
-		if transaction.Recipient.Shard == accounts.Shard {
+		if transaction.Recipient.Shard == table.Shard {
 			capacity++
 		}
 	}
@@ -71,7 +75,7 @@ func (l *receiptLog) allocateSlot() (slot recordstore.ReceiptSlot) {
 // If it sets PaymentKey, it must have incremented the account's count of payment keys.
 func (l *receiptLog) appendReceipt(accountIndex uint32, kind protocol.ReceiptKind) *protocol.Receipt {
 	for len(l.readySlots) == digest.BatchSize && l.coreCount <= 1 {
-		if l.IsReused {
+		if l.isReused {
 			l.freeSlots = append(l.freeSlots, l.readySlots...)
 		}
 		l.readySlots = l.hashReceipts(l.readySlots)
@@ -82,7 +86,8 @@ func (l *receiptLog) appendReceipt(accountIndex uint32, kind protocol.ReceiptKin
 	} else {
 		l.unhashed[target.LastUnhashed-1].next = slot
 	}
-	target.LastUnhashed, target.NeedsBlind = slot, l.accounts.IsBlinded
+	target.LastUnhashed = slot
+	target.Flags |= l.blindFlag
 	target.EntryCount++
 	l.unhashed[slot-1] = unhashedReceipt{accountIndex: accountIndex, leafIndex: uint32(len(l.leaves))}
 	l.leaves = slices.Grow(l.leaves, 1)[:len(l.leaves)+1]
@@ -113,7 +118,7 @@ func (l *receiptLog) hashReceipts(slots []recordstore.ReceiptSlot) (successors [
 		} else {
 			successors = append(successors, hashed.next)
 		}
-		if l.IsReused {
+		if l.isReused {
 			l.receipts[slot-1] = protocol.Receipt{}
 		}
 	}
@@ -163,10 +168,10 @@ func (l *receiptLog) hashChains(firstSlots []recordstore.ReceiptSlot) {
 	}
 }
 
-// buildTree follows hashRemaining and returns Header.Receipts. It sets the receipts and their tree in result unless IsReused.
+// buildTree follows hashRemaining and returns Header.Receipts. It sets the receipts and their tree in result unless isReused.
 func (l *receiptLog) buildTree(result *Result) protocol.Tree {
 	receipts, leaves := l.receipts, l.leaves
-	if l.IsReused {
+	if l.isReused {
 		l.receipts, l.leaves = receipts[:0], leaves[:0]
 		return merkle.ComputeTreeInPlace(leaves)
 	}

@@ -24,19 +24,19 @@ type sliceBatch struct {
 
 // executeSlices credits the valid candidates. One invalid signature skips all slices of its source.
 func (e *execution) executeSlices(candidates []protocol.Slice, findInvalid BatchVerifier) {
-	batch := sliceBatch{candidateCounts: make([]int, len(e.Version.Channels))}
+	batch := sliceBatch{candidateCounts: make([]int, len(e.version.Channels))}
 	for _, slice := range candidates {
 		if err := e.acceptSlice(&batch, &slice); err != nil {
 			e.skipSlice(&slice, err)
 		}
 	}
-	isForged := make([]bool, len(e.Version.Channels))
+	isForged := make([]bool, len(e.version.Channels))
 	for _, index := range findInvalid(batch.items) {
 		source := batch.itemSources[index]
 		isForged[source] = true
-		e.Version.Channels[source] = e.parent.Channels[source]
-		e.Version.Inboxes[source] = e.parent.Inboxes[source]
-		e.Version.PeerDocuments[source] = e.parent.PeerDocuments[source]
+		e.version.Channels[source] = e.parent.Channels[source]
+		e.version.Inboxes[source] = e.parent.Inboxes[source]
+		e.version.PeerDocuments[source] = e.parent.PeerDocuments[source]
 	}
 	for index := range batch.slices {
 		if slice := &batch.slices[index]; isForged[slice.Source.Header.Shard] {
@@ -49,13 +49,13 @@ func (e *execution) executeSlices(candidates []protocol.Slice, findInvalid Batch
 
 func (e *execution) skipSlice(slice *protocol.Slice, reason error) {
 	source := &slice.Source.Header
-	e.Result.SkippedSlices = append(e.Result.SkippedSlices,
+	e.result.SkippedSlices = append(e.result.SkippedSlices,
 		fmt.Errorf("slice of shard %d, epoch %d, height %d: %w", source.Shard, source.Epoch, source.Height, reason))
 }
 
 // acceptSlice checks everything about slice but its signatures, advances its channel and adds it to batch.
 func (e *execution) acceptSlice(batch *sliceBatch, slice *protocol.Slice) error {
-	version, source := e.Version, slice.Source.Header.Shard
+	version, source := e.version, slice.Source.Header.Shard
 	if int(source) >= len(version.Channels) || source == version.Header.Shard {
 		return fmt.Errorf("%w: shard %d has no channel from it", protocol.ErrUnknownShard, version.Header.Shard)
 	}
@@ -129,14 +129,14 @@ func (e *execution) creditSlice(slice *protocol.Slice) {
 	outboxIndex := slice.FirstIndex
 	for round := range slices.Chunk(slice.Entries, e.accounts.GetRoundLength()) {
 		e.extendRound(len(round))
-		e.accounts.LoadRecipients(round)
+		e.accounts.LoadAccounts(len(round), func(position int) *protocol.Address { return &round[position].Recipient }, nil)
 		for position := range round {
 			if position%prefetch.BatchSize == 0 {
-				prefetchCredits(e.accounts, round, position)
+				e.prefetchCredits(round, position)
 			}
 			e.creditTransfer(&round[position]).OutboxIndex = outboxIndex
 			outboxIndex++
 		}
 	}
-	e.Result.Block.Body.Slices = append(e.Result.Block.Body.Slices, *slice)
+	e.result.Block.Body.Slices = append(e.result.Block.Body.Slices, *slice)
 }

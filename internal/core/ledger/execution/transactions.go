@@ -30,21 +30,27 @@ func (e *execution) executeTransactions(candidates []*protocol.Transaction) {
 
 // executeRound executes some of the block's candidateCount transactions.
 func (e *execution) executeRound(candidates []*protocol.Transaction, candidateCount int) {
-	body := &e.Result.Block.Body
-	checker := Authorizer{
-		Accounts: e.accounts, RecentKeys: e.recentKeys, Parent: e.parent, BlockTime: e.Version.Header.Time, Rules: e.rules,
+	body := &e.result.Block.Body
+	checker := authorizer{
+		accounts: e.accounts, recentKeys: e.recentKeys, parent: e.parent, blockTime: e.version.Header.Time, rules: e.rules,
 	}
-	e.accounts.LoadParties(candidates, checker.AuthorizeTransaction)
+	e.loadSenders(candidates)
+	// A skipped transaction pays no fee, so it must not cost the read of its recipient.
+	e.accounts.LoadAccounts(len(candidates), func(position int) *protocol.Address { return &candidates[position].Recipient },
+		func(position int) bool {
+			_, err := checker.authorizeTransaction(candidates[position])
+			return err == nil
+		})
 	for position, transaction := range candidates {
 		if position%prefetch.BatchSize == 0 {
 			e.prefetchTransactions(candidates, position)
 		}
-		senderIndex, err := checker.AuthorizeTransaction(transaction)
+		senderIndex, err := checker.authorizeTransaction(transaction)
 		if err == nil && e.exceedsBlockLimit(senderIndex, transaction) {
 			err = ErrBlockLimit
 		}
 		if err != nil {
-			e.Result.Skipped = append(e.Result.Skipped, Skip{transaction.ID, err})
+			e.result.Skipped = append(e.result.Skipped, Skip{transaction.ID, err})
 			continue
 		}
 		if body.Transactions == nil {
@@ -65,7 +71,7 @@ func (e *execution) consumeIdentity(senderIndex uint32, transaction *protocol.Tr
 		return protocol.KeyedNonceBase + keys.Count
 	}
 	if voided := e.accounts.UseNonce(senderIndex, transaction.Nonce); len(voided) > 0 {
-		e.Receipts.appendReceipt(senderIndex, protocol.ReceiptVoid).Voided = voided
+		e.receipts.appendReceipt(senderIndex, protocol.ReceiptVoid).Voided = voided
 		e.voidedRangeCount += len(voided)
 	}
 	return transaction.Nonce
@@ -81,9 +87,9 @@ func (e *execution) executeTransaction(senderIndex uint32, transaction *protocol
 		e.stakingCount++
 	}
 
-	receipt := e.Receipts.appendReceipt(senderIndex, protocol.ReceiptDebit)
+	receipt := e.receipts.appendReceipt(senderIndex, protocol.ReceiptDebit)
 	describeDebit(receipt, transaction, nonce, fee)
-	if sender.HasExtension && e.accounts.ReadExtension(senderIndex).Controls.HasQuorum() {
+	if sender.Has(recordstore.HasExtension) && e.accounts.ReadExtension(senderIndex).Controls.HasQuorum() {
 		receipt.Reason = e.applyLimited(senderIndex, transaction, receipt)
 	} else {
 		receipt.Reason = e.applyOperation(senderIndex, transaction, receipt)
@@ -92,10 +98,8 @@ func (e *execution) executeTransaction(senderIndex uint32, transaction *protocol
 		receipt.Kind = protocol.ReceiptRejected
 		return
 	}
-	e.completeDebit(sender, transaction, nonce)
-	if followUp := e.followUp; followUp != nil {
-		e.followUp = nil
-		followUp()
+	if e.completeDebit(sender, transaction, nonce); len(e.effects) > 0 {
+		e.applyEffects()
 	}
 }
 

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/nalora/nalora/internal/core/ledger/commitment"
 	"github.com/nalora/nalora/internal/core/ledger/merkle"
+	"github.com/nalora/nalora/internal/core/ledger/staking"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -27,7 +29,8 @@ type Version struct {
 	Inboxes       []protocol.Frontier
 	PeerDocuments []*protocol.StakeDocument // The only committee whose slices are accepted.
 
-	Private *PrivateState // Nil after a block of version 1, and at height 0.
+	Layout  protocol.StateLayout // Of Header.Accounts.
+	Private *PrivateState        // Nil in protocol.LayoutPlain.
 }
 
 // Result is the outcome of one block. It is immutable, and its byte slices alias the block's body.
@@ -53,25 +56,43 @@ type Skip struct {
 	Err error
 }
 
-// SetCommittee records committee as the one that certifies the next block.
-func (v *Version) SetCommittee(committee *protocol.Committee) {
+// NewGenesisVersion returns the version of shard at height 0, given its state tree.
+func NewGenesisVersion(genesis *protocol.Genesis, shard protocol.ShardID, stateTree protocol.Tree) *Version {
+	shardCount := len(genesis.Shards)
+	version := &Version{
+		Header: protocol.Header{
+			Network: genesis.ComputeNetworkID(), Shard: shard, Time: genesis.Time,
+			BodyHash: (&protocol.Body{Version: protocol.Version1}).ComputeHash(), Accounts: stateTree,
+		},
+		Registry: staking.NewRegistry(genesis, shard),
+		Channels: make([]protocol.Channel, shardCount), PeerDocuments: make([]*protocol.StakeDocument, shardCount),
+		Outboxes: make([]protocol.Frontier, shardCount), Inboxes: make([]protocol.Frontier, shardCount),
+	}
+	for peer := range protocol.ShardID(shardCount) {
+		if committee := genesis.BuildCommittee(peer); peer == shard {
+			version.setCommittee(committee)
+		} else {
+			version.PeerDocuments[peer] = &committee.Document
+			version.Channels[peer].PeerDocumentHash = protocol.HashValue(&committee.Document)
+		}
+	}
+	version.completeHeader(nil)
+	return version
+}
+
+// setCommittee records committee as the one that certifies the next block.
+func (v *Version) setCommittee(committee *protocol.Committee) {
 	v.Committee, v.PeerDocuments[v.Header.Shard] = committee, &committee.Document
 	v.Documents = v.Documents.Extend(v.Registry.DocumentHash)
 }
 
-// IsVersion1 reports whether the state tree has no blinds.
-func (v *Version) IsVersion1() bool { return v.Private == nil }
-
 // CountRecords returns the number of accounts, plus one for the list head.
 func (v *Version) CountRecords() int {
-	if v.IsVersion1() {
-		return int(v.Header.Accounts.Size)
-	}
-	return int(v.Header.Accounts.Size / 2)
+	return commitment.CountRecords(v.Layout, v.Header.Accounts.Size)
 }
 
 // SupportsIncrements reports whether State.TrackChanges can start at v.
-func (v *Version) SupportsIncrements() bool { return !v.IsVersion1() }
+func (v *Version) SupportsIncrements() bool { return v.Layout != protocol.LayoutPlain }
 
 // CountAccounts returns the number of accounts.
 func (v *Version) CountAccounts() uint64 { return uint64(v.CountRecords() - 1) }
@@ -83,7 +104,7 @@ func (v *Version) GetTariff() protocol.Tariff {
 
 // BuildChannelTable returns the leaves of Header.Channels. Unlike Channels, they disclose no amount in version 2.
 func (v *Version) BuildChannelTable() *protocol.ChannelTable {
-	if v.IsVersion1() {
+	if v.Private == nil {
 		return &protocol.ChannelTable{Channels: v.Channels}
 	}
 	channels := slices.Clone(v.Channels)
@@ -91,20 +112,21 @@ func (v *Version) BuildChannelTable() *protocol.ChannelTable {
 		channels[index].SentAmount, channels[index].ReceivedAmount = 0, 0
 	}
 	return &protocol.ChannelTable{
-		Channels: channels, ExtraLeaves: []protocol.Hash{protocol.HashValue(new(v.GetTariff())), v.Private.computeHash(v.Channels)},
+		Channels: channels, ExtraLeaves: []protocol.Hash{protocol.HashValue(new(v.GetTariff())),
+			v.Private.computeHash(v.Layout, v.Channels)},
 	}
 }
 
 // ProveTariff returns the proof of GetTariff under tip, which must certify Header. A header of version 1 has no tariff.
 func (v *Version) ProveTariff(tip *protocol.CertifiedHeader) (proof *protocol.TariffProof, isAvailable bool) {
-	if v.IsVersion1() {
+	if v.Private == nil {
 		return nil, false
 	}
 	return &protocol.TariffProof{Header: *tip, Tariff: v.GetTariff(), Proof: v.BuildChannelTable().ProveTariff()}, true
 }
 
-// CompleteHeader sets the header fields that commit to the other fields of v, and then Hash.
-func (v *Version) CompleteHeader(parent *Version) {
+// completeHeader sets the header fields that commit to the other fields of v, and then Hash.
+func (v *Version) completeHeader(parent *Version) {
 	v.Header.Channels = v.BuildChannelTable().ComputeTree()
 	v.Header.History = v.History.ComputeTree()
 	v.Header.Documents = v.Documents.ComputeTree()

@@ -16,97 +16,67 @@ const (
 // Page holds the nodes below one node of PageLevel. The children of element n are the elements 2n and 2n+1.
 type Page [2 * PageLeafCount]protocol.Hash
 
-// NewPage returns the page over at most PageLeafCount leaves. The root is meaningful only for a full page.
-func NewPage(leaves []protocol.Hash) (page *Page, root protocol.Hash) {
-	page = new(Page)
-	copy(page[PageLeafCount:], leaves)
-	for count := PageLeafCount / 2; count > 0; count /= 2 {
-		digest.SumPairs(page[count:2*count], page[2*count:])
+// HashPages replaces the first leaves by the root of each PageLeafCount of them, and returns those roots. It stores the nodes
+// below a root in the element of pages with the same index, if that exists and is not nil.
+func HashPages(leaves []protocol.Hash, pages []*Page) (roots []protocol.Hash) {
+	for count := PageLeafCount; count > 1; count /= 2 {
+		for index, page := range pages {
+			if page != nil {
+				copy(page[count:2*count], leaves[index*count:])
+			}
+		}
+		digest.SumPairs(leaves[:len(leaves)/2], leaves)
+		leaves = leaves[:len(leaves)/2]
 	}
-	return page, page[1]
+	return leaves
 }
 
 // PagedTree is a tree that can be updated, and whose pages can be absent from memory. No method may read or update a node
 // of an absent page. ComputeTree reads the last page unless that is full.
 type PagedTree struct {
-	size  int
-	pages []*Page
-	upper Tree // Its leaves are the roots of the full pages.
-	// changedNodes is the buffer of Update.
-	changedNodes []protocol.Hash
+	size      int
+	pages     []*Page
+	allocator paged.Allocator[Page]
+	upper     Tree // Its leaves are the roots of the full pages.
+	// changedNodes and replacedRoots are the buffers of Update.
+	changedNodes  []protocol.Hash
+	replacedRoots []PageRoot
+}
+
+// PageRoot is the root of the page at Index.
+type PageRoot struct {
+	Root  protocol.Hash
+	Index uint32
 }
 
 // NewPagedTree builds the tree over leaves.
 func NewPagedTree(leaves []protocol.Hash) *PagedTree {
-	builder := NewBuilder(len(leaves))
-	for begin := 0; begin < len(leaves); begin += GroupLength {
-		builder.AddLeaves(leaves[begin:min(len(leaves), begin+GroupLength)], begin)
-	}
-	return builder.Finish()
+	pages := AllocatePages((len(leaves) + PageLeafCount - 1) / PageLeafCount)
+	padded := make([]protocol.Hash, len(pages)*PageLeafCount)
+	copy(padded, leaves)
+	return NewTreeOfPages(len(leaves), append([]protocol.Hash(nil), HashPages(padded, pages)...), pages)
 }
 
-// GroupLength is the number of leaves whose pages are hashed together, so that their roots fill all lanes of digest.SumPairs.
-const GroupLength = 16 * PageLeafCount
-
-// Builder builds a PagedTree from groups of leaves, in any order and concurrently.
-type Builder struct {
-	size  int
-	pages []*Page
-	roots []protocol.Hash
-}
-
-// NewBuilder returns the builder of a tree of size leaves.
-func NewBuilder(size int) *Builder {
-	pageCount := (size + PageLeafCount - 1) / PageLeafCount
-	return &Builder{size: size, pages: make([]*Page, pageCount), roots: make([]protocol.Hash, pageCount)}
-}
-
-// AddLeaves sets the leaves from firstIndex on, which is a multiple of GroupLength. Only the last group can have fewer than that.
-func (b *Builder) AddLeaves(leaves []protocol.Hash, firstIndex int) {
-	var nodes [GroupLength]protocol.Hash
-	copy(nodes[:], leaves)
-	pages := b.pages[firstIndex/PageLeafCount:][:(len(leaves)+PageLeafCount-1)/PageLeafCount]
+// AllocatePages returns count zero pages.
+func AllocatePages(count int) []*Page {
+	var allocator paged.Allocator[Page]
+	pages := make([]*Page, count)
 	for index := range pages {
-		page := new(Page) // The write comes first: a nil check and then a write of new memory are two page faults.
-		copy(page[PageLeafCount:], nodes[index*PageLeafCount:])
-		pages[index] = page
+		pages[index] = allocator.Allocate(count)
 	}
-	for count := PageLeafCount / 2; count > 0; count /= 2 {
-		digest.SumPairs(nodes[:len(pages)*count], nodes[:])
-		for index, page := range pages {
-			copy(page[count:2*count], nodes[index*count:])
-		}
-	}
-	copy(b.roots[firstIndex/PageLeafCount:], nodes[:len(pages)])
+	return pages
 }
 
-// AddRoots is AddLeaves for full pages that stay absent. It overwrites leaves.
-func (b *Builder) AddRoots(leaves []protocol.Hash, firstIndex int) {
-	for range PageLevel {
-		digest.SumPairs(leaves[:len(leaves)/2], leaves)
-		leaves = leaves[:len(leaves)/2]
-	}
-	copy(b.roots[firstIndex/PageLeafCount:], leaves)
-}
-
-// Finish returns the tree, once all leaves have been added.
-func (b *Builder) Finish() *PagedTree {
-	t := NewTreeOfRoots(b.size, b.roots)
-	t.pages = b.pages
-	return t
-}
-
-// NewTreeOfRoots returns a tree of size leaves whose pages are all absent. It takes ownership of pageRoots.
-func NewTreeOfRoots(size int, pageRoots []protocol.Hash) *PagedTree {
-	pageCount := (size + PageLeafCount - 1) / PageLeafCount
-	return &PagedTree{size: size, pages: make([]*Page, pageCount), upper: *NewTree(pageRoots[:size/PageLeafCount])}
+// NewTreeOfPages returns a tree of size leaves. It takes ownership of roots and pages, which have an element for each page.
+func NewTreeOfPages(size int, roots []protocol.Hash, pages []*Page) *PagedTree {
+	return &PagedTree{size: size, pages: pages, upper: *NewTree(roots[:size/PageLeafCount])}
 }
 
 // SetPage supplies the page at pageIndex, or makes it absent if page is nil.
 func (t *PagedTree) SetPage(pageIndex uint32, page *Page) { t.pages[pageIndex] = page }
 
-// HasPage reports whether the page at pageIndex is present.
-func (t *PagedTree) HasPage(pageIndex uint32) bool { return t.pages[pageIndex] != nil }
+// GetPage returns the page at pageIndex, or nil if it is absent.
+func (t *PagedTree) GetPage(pageIndex uint32) *Page { return t.pages[pageIndex] }
 
 // Size returns the number of leaves.
 func (t *PagedTree) Size() uint64 { return uint64(t.size) }

@@ -42,7 +42,7 @@ func TestUpdateMatchesARebuiltTree(t *testing.T) {
 				for position, index := range indexes {
 					leaves[position] = replacements[index]
 				}
-			})
+			}, nil)
 			expected = replacements
 			if size > 0 {
 				index := rapid.Uint64Range(0, uint64(size-1)).Draw(t, "index")

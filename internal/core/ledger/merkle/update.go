@@ -24,17 +24,23 @@ const (
 type change struct {
 	indexes []uint32 // Ascending.
 	nodes   []protocol.Hash
+	// replacedRoots has the capacity for one element per leaf.
+	replacedRoots []PageRoot
 }
 
 // Update changes the number of leaves to size and replaces the leaves at indexes, on at most coreCount cores. The indexes must
 // ascend strictly, be less than size, and include every added leaf. Update overwrites them.
 //
-// computeLeaves must set each leaves[position] to the leaf at indexes[position]. It is called concurrently for disjoint parts.
-func (t *PagedTree) Update(size int, indexes []uint32, coreCount int, computeLeaves func(leaves []protocol.Hash, indexes []uint32)) {
+// computeLeaves must set each leaves[position] to the leaf at indexes[position], and supply their absent pages. It is called
+// concurrently for parts that share no page. Unless replacedRoots is nil, Update appends the previous roots of the full pages
+// that it modifies. Those of the pages that were not full are meaningless.
+func (t *PagedTree) Update(
+	size int, indexes []uint32, coreCount int, computeLeaves func(leaves []protocol.Hash, indexes []uint32), replacedRoots *[]PageRoot,
+) {
 	t.resizeLevels(size)
 	levelCount := bits.Len(uint(size))
-	t.changedNodes = resizeSlice(t.changedNodes, len(indexes))
-	whole, splitLevel := change{indexes, t.changedNodes}, max(0, levelCount-topLevelCount)
+	t.changedNodes, t.replacedRoots = resizeSlice(t.changedNodes, len(indexes)), resizeSlice(t.replacedRoots, len(indexes))
+	whole, splitLevel := change{indexes, t.changedNodes, t.replacedRoots}, max(PageLevel+1, levelCount-topLevelCount)
 	parts := []change{whole}
 	if coreCount > 1 {
 		parts = whole.splitAtSubtrees(splitLevel, coreCount*partsPerCore)
@@ -42,16 +48,32 @@ func (t *PagedTree) Update(size int, indexes []uint32, coreCount int, computeLea
 	parallel.RunIndexes(coreCount, len(parts), func(index int) {
 		part := &parts[index]
 		computeLeaves(part.nodes, part.indexes)
-		for level := range splitLevel {
+		part.replacedRoots = part.replacedRoots[:0]
+		for level := range min(splitLevel, levelCount) {
+			if level == PageLevel && replacedRoots != nil {
+				t.saveRoots(part)
+			}
 			t.applyChange(level, part)
 		}
 	})
-	top := change{whole.indexes[:0], whole.nodes[:0]}
+	top := change{indexes: whole.indexes[:0], nodes: whole.nodes[:0]}
 	for _, part := range parts {
-		top = change{append(top.indexes, part.indexes...), append(top.nodes, part.nodes...)}
+		top.indexes, top.nodes = append(top.indexes, part.indexes...), append(top.nodes, part.nodes...)
+		if replacedRoots != nil {
+			*replacedRoots = append(*replacedRoots, part.replacedRoots...)
+		}
 	}
 	for level := splitLevel; level < levelCount; level++ {
 		t.applyChange(level, &top)
+	}
+}
+
+// saveRoots takes a change of PageLevel.
+func (t *PagedTree) saveRoots(c *change) {
+	roots := &t.upper.levels[0]
+	c.replacedRoots = c.replacedRoots[:len(c.indexes)]
+	for position, index := range c.indexes {
+		c.replacedRoots[position].Root, c.replacedRoots[position].Index = *roots.GetElement(index), index
 	}
 }
 
@@ -63,8 +85,8 @@ func (c change) splitAtSubtrees(level, partCount int) (parts []change) {
 		for end < len(c.indexes) && c.indexes[end]>>level == c.indexes[end-1]>>level {
 			end++
 		}
-		parts = append(parts, change{c.indexes[:end], c.nodes[:end]})
-		c = change{c.indexes[end:], c.nodes[end:]}
+		parts = append(parts, change{c.indexes[:end], c.nodes[:end], c.replacedRoots[:end]})
+		c = change{c.indexes[end:], c.nodes[end:], c.replacedRoots[end:]}
 	}
 	return parts
 }
@@ -101,13 +123,13 @@ func (t *PagedTree) applyChange(level int, c *change) {
 		}
 		digest.SumPairs(nodes[firstParent:parentCount], children[:])
 	}
-	*c = change{indexes[:parentCount], nodes[:parentCount]}
+	c.indexes, c.nodes = indexes[:parentCount], nodes[:parentCount]
 }
 
 func (t *PagedTree) resizeLevels(size int) {
 	t.size = size
 	for len(t.pages)*PageLeafCount < size {
-		t.pages = append(t.pages, new(Page))
+		t.pages = append(t.pages, t.allocator.Allocate(len(t.pages)))
 	}
 	t.upper.levels = resizeSlice(t.upper.levels, max(1, bits.Len(uint(size/PageLeafCount))))
 	for level := range t.upper.levels {

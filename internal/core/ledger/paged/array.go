@@ -39,7 +39,7 @@ func (a *Array[Element]) Resize(length int) {
 		}
 		page := a.pages[index]
 		if required := min(PageLength, length-index*PageLength); len(page) < required {
-			a.pages[index] = make([]Element, min(PageLength, max(required, 2*len(page))))
+			a.pages[index] = MakeSlice[Element](min(PageLength, max(required, 2*len(page))))
 			copy(a.pages[index], page)
 		}
 	}

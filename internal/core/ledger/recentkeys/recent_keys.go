@@ -4,19 +4,23 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/nalora/nalora/internal/core/ledger/hashtable"
-	"github.com/nalora/nalora/internal/core/ledger/paged"
 	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
 const (
-	// maxKeySegments is the number of parts in which the recent keys are hashed, sent and forgotten.
-	maxKeySegments  = 128
-	maxSegmentKeys  = protocol.MaxRecentKeys / maxKeySegments
-	encodedKeyBytes = 4 + len(protocol.PaymentKey{})
+	// baseSegmentCount is the number of parts in which protocol.MaxRecentKeys are hashed, sent and forgotten.
+	baseSegmentCount = 128
+	maxSegmentKeys   = protocol.MaxRecentKeys / baseSegmentCount
+	maxSegmentCount  = protocol.MaxRetainedKeys / maxSegmentKeys
+	// maxExpiredSegments bounds the segments that one block forgets for their age, beyond as many as it adds.
+	maxExpiredSegments = 2
+	maxLoad            = hashtable.FullLoad / 2
+	encodedKeyBytes    = 4 + len(protocol.PaymentKey{})
 )
 
 var (
@@ -35,6 +39,8 @@ type Key struct {
 type Segment struct {
 	keys []Key
 	Hash protocol.Hash // Of the encoding.
+	// time is that of the block that added the last key, or 0 if its rules give keys no lifetime. The Queue encodes it.
+	time protocol.Timestamp
 }
 
 // Code implements codec.Value. The encoding is also the segment's snapshot chunk.
@@ -60,10 +66,18 @@ func (s *Segment) Code(c *codec.Codec) {
 // Queue is the recent keys after one block, oldest first. Only its last segment can be incomplete. It is immutable.
 type Queue []Segment
 
-// Code implements codec.Value. It codes only the hashes of the segments.
+// Code implements codec.Value. It codes only the hashes and times of the segments.
 func (q *Queue) Code(c *codec.Codec) {
-	c.Tag(tagKeyQueue)
-	codec.List(c, (*[]Segment)(q), maxKeySegments, func(segment *Segment, c *codec.Codec) { segment.Hash.Code(c) })
+	hasTime := func(segment Segment) bool { return segment.time != 0 }
+	hasTimes := c.ExtensibleTag(tagKeyQueue, slices.ContainsFunc(*q, hasTime))
+	codec.List(c, (*[]Segment)(q), maxSegmentCount, func(segment *Segment, c *codec.Codec) {
+		if segment.Hash.Code(c); hasTimes {
+			segment.time.Code(c)
+		}
+	})
+	if hasTimes && !slices.ContainsFunc(*q, hasTime) {
+		c.Failf("queue of version 2 has no time")
+	}
 }
 
 // Change is the effect of one block on the recent keys.
@@ -83,38 +97,33 @@ type Index struct {
 	firstSequence uint32
 	hasher        hashtable.Hasher
 	set           hashtable.Set // Its values are the sequence numbers.
-	// counts holds the number of keys by account index. Missing elements are 0.
-	counts paged.Array[uint32]
+	// counts maps hashAccount to the number of the account's keys, if it has any.
+	counts hashtable.Set
+	// isCapacityFixed is set in a test network, whose genesis limits the keys.
+	isCapacityFixed bool
 }
 
 // NewIndex returns the index of queue, whose segments must have their keys.
 func NewIndex(genesis *protocol.Genesis, queue Queue) *Index {
 	capacity := int(cmp.Or(genesis.RecentKeys, protocol.MaxRecentKeys))
-	segmentLength := (capacity + maxKeySegments - 1) / maxKeySegments
+	segmentLength := (capacity + baseSegmentCount - 1) / baseSegmentCount
 	r := &Index{
 		segmentLength: segmentLength, segmentCount: capacity / segmentLength, Queue: queue, hasher: hashtable.NewHasher(),
-		set: hashtable.NewSet(len(queue)*segmentLength, 5*hashtable.FullLoad/8),
+		set: hashtable.NewSet(len(queue)*segmentLength, maxLoad), counts: hashtable.NewSet(0, maxLoad),
+		isCapacityFixed: genesis.RecentKeys != 0,
 	}
 	r.visitKeys(queue, 0, r.insertKey)
 	return r
 }
 
-// CountKeys returns the number of recent keys of the record at accountIndex.
-func (r *Index) CountKeys(accountIndex uint32) uint64 {
-	if int(accountIndex) >= r.counts.Len() {
-		return 0
-	}
-	return uint64(*r.counts.GetElement(accountIndex))
-}
-
 func (r *Index) hashKey(recent *Key) uint32 {
-	return uint32(r.hasher.HashKey((*[16]byte)(&recent.PaymentKey), recent.AccountIndex)) | 1<<31
+	return uint32(r.hasher.HashKey((*[16]byte)(&recent.PaymentKey), recent.AccountIndex)) | 1
 }
 
 // ContainsKey reports whether recent is among the recent keys.
 func (r *Index) ContainsKey(recent *Key) bool {
 	_, isFound := r.set.FindValue(r.hashKey(recent), func(sequence uint32) bool {
-		offset, queuedCount := int(sequence-r.firstSequence), int(r.set.KeyCount)-len(r.added)
+		offset, queuedCount := int(sequence-r.firstSequence), r.set.CountKeys()-len(r.added)
 		if offset >= queuedCount {
 			return r.added[offset-queuedCount] == *recent
 		}
@@ -123,24 +132,39 @@ func (r *Index) ContainsKey(recent *Key) bool {
 	return isFound
 }
 
+// hashAccount is a random permutation that maps only 0 to 0.
+func (r *Index) hashAccount(accountIndex uint32) uint32 {
+	hash := accountIndex * (uint32(r.hasher[0]) | 1)
+	return (hash ^ hash>>16) * (uint32(r.hasher[1]) | 1)
+}
+
+// CountKeys returns the number of recent keys of the record at accountIndex.
+func (r *Index) CountKeys(accountIndex uint32) uint64 {
+	return uint64(r.counts.FindSlot(r.hashAccount(accountIndex)).Value)
+}
+
 // PrefetchKey prefetches what the other methods read for recent.
 func (r *Index) PrefetchKey(recent *Key) {
-	prefetch.Value(&r.set.Slots[r.hashKey(recent)&r.set.GetMask()])
-	if int(recent.AccountIndex) < r.counts.Len() {
-		prefetch.Value(r.counts.GetElement(recent.AccountIndex))
-	}
+	prefetch.Value(r.set.GetFirstSlot(r.hashKey(recent)))
+	prefetch.Value(r.counts.GetFirstSlot(r.hashAccount(recent.AccountIndex)))
 }
 
 func (r *Index) insertKey(recent *Key, sequence uint32) {
-	if int(recent.AccountIndex) >= r.counts.Len() {
-		r.counts.Resize(int(recent.AccountIndex) + 1)
+	hash := r.hashAccount(recent.AccountIndex)
+	if count := r.counts.FindSlot(hash); count.Hash != 0 {
+		count.Value++
+	} else {
+		r.counts.InsertSlot(hashtable.Slot{Hash: hash, Value: 1})
 	}
-	*r.counts.GetElement(recent.AccountIndex)++
 	r.set.InsertSlot(hashtable.Slot{Hash: r.hashKey(recent), Value: sequence})
 }
 
 func (r *Index) deleteKey(recent *Key, sequence uint32) {
-	*r.counts.GetElement(recent.AccountIndex)--
+	if count := r.counts.FindSlot(r.hashAccount(recent.AccountIndex)); count.Value > 1 {
+		count.Value--
+	} else {
+		r.counts.DeleteSlot(*count)
+	}
 	r.set.DeleteSlot(hashtable.Slot{Hash: r.hashKey(recent), Value: sequence})
 }
 
@@ -159,23 +183,32 @@ func (r *Index) visitKeys(segments Queue, firstOffset int, visitKey func(recent 
 
 // AddKey records a key that the executing block uses.
 func (r *Index) AddKey(recent Key) {
-	r.insertKey(&recent, r.firstSequence+uint32(r.set.KeyCount))
+	r.insertKey(&recent, r.firstSequence+uint32(r.set.CountKeys()))
 	r.added = append(r.added, recent)
 }
 
-// FinishBlock appends the block's keys to the queue, and forgets the segments beyond the capacity.
-func (r *Index) FinishBlock() Change {
-	change := Change{parent: r.Queue, extended: r.extendQueue()}
+// FinishBlock appends the keys of the block with blockTime to the queue, and forgets the oldest segments beyond the capacity, unless
+// they are younger than lifetime.
+func (r *Index) FinishBlock(blockTime protocol.Timestamp, lifetime time.Duration) Change {
+	if lifetime == 0 || r.isCapacityFixed {
+		blockTime, lifetime = 0, 0
+	}
+	change := Change{parent: r.Queue, extended: r.extendQueue(blockTime)}
 	r.added = r.added[:0]
-	change.forgottenCount = max(0, len(change.extended)-r.segmentCount)
-	r.visitKeys(change.extended[:change.forgottenCount], 0, r.deleteKey)
-	r.firstSequence += uint32(change.forgottenCount * r.segmentLength)
+	count := max(0, len(change.extended)-maxSegmentCount)
+	maxCount := min(len(change.extended)-r.segmentCount, len(change.extended)-len(change.parent)+maxExpiredSegments)
+	for count < maxCount && change.extended[count].time.Add(lifetime) <= blockTime {
+		count++
+	}
+	r.visitKeys(change.extended[:count], 0, r.deleteKey)
+	r.firstSequence += uint32(count * r.segmentLength)
+	change.forgottenCount = count
 	r.Queue = change.GetQueue()
 	return change
 }
 
 // extendQueue returns queue with the added keys.
-func (r *Index) extendQueue() Queue {
+func (r *Index) extendQueue(blockTime protocol.Timestamp) Queue {
 	if len(r.added) == 0 {
 		return r.Queue
 	}
@@ -187,7 +220,7 @@ func (r *Index) extendQueue() Queue {
 		last := &queue[len(queue)-1]
 		count := min(len(remaining), r.segmentLength-len(last.keys))
 		last.keys, remaining = slices.Concat(last.keys, remaining[:count]), remaining[count:]
-		last.Hash = protocol.HashValue(last)
+		last.Hash, last.time = protocol.HashValue(last), blockTime
 	}
 	return queue
 }

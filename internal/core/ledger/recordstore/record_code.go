@@ -9,10 +9,11 @@ import (
 
 // Coder codes the records of store. Its other fields spare each record their allocation.
 type Coder struct {
-	Store    *Store
-	account  protocol.Account
-	linkHash protocol.Hash
-	blind    blind
+	Store     *Store
+	HasBlinds bool
+	account   protocol.Account
+	linkHash  protocol.Hash
+	blind     Blind
 }
 
 // CodeRecord codes a link hash, in version 2 a blind, and except at the list head an account. Decoding writes to the store.
@@ -27,12 +28,17 @@ func (r *Coder) CodeRecord(index uint32, c *codec.Codec) {
 		r.account.Address.Shard = r.Store.Shard
 	} else {
 		stored := r.Store.GetRecord(index)
+		// Without unused nonces, an account is hashed as it is encoded.
+		if r.HasBlinds && !stored.Has(HasExtension) && !r.Store.IsListHead(index) {
+			c.Reset(r.Store.AppendHashInput(append(append(c.Buffer(), stored.LinkHash[:]...), stored.Blind[:]...), index))
+			return
+		}
 		r.linkHash, r.blind, r.account = stored.LinkHash, stored.Blind, r.Store.CopyAccount(index)
 	}
-	if r.linkHash.Code(c); r.Store.IsBlinded {
+	if r.linkHash.Code(c); r.HasBlinds {
 		c.Fixed(r.blind[:])
 	}
-	if !r.Store.isListHead(index) {
+	if !r.Store.IsListHead(index) {
 		r.account.Code(c)
 	}
 	if r.account.Address.Shard != r.Store.Shard {
@@ -46,7 +52,7 @@ func (r *Coder) CodeRecord(index uint32, c *codec.Codec) {
 
 // DecodePlain applies decodePlainRecord to the record at index.
 func (r *Coder) DecodePlain(index uint32, encoded []byte) (byteCount int) {
-	if !r.Store.IsBlinded || r.Store.isListHead(index) {
+	if !r.HasBlinds || r.Store.IsListHead(index) {
 		return 0
 	}
 	if byteCount = decodePlainRecord(encoded, r.Store.Shard, r.Store.GetRecord(index)); byteCount > 0 {
@@ -55,7 +61,7 @@ func (r *Coder) DecodePlain(index uint32, encoded []byte) (byteCount int) {
 	return byteCount
 }
 
-// CodeRecords codes the records in RecordMask of the page that starts at firstIndex.
+// CodeRecords codes the records in recordMask of the page that starts at firstIndex.
 func (r *Coder) CodeRecords(firstIndex, recordMask uint32, c *codec.Codec) {
 	if end := uint64(firstIndex) + uint64(bits.Len32(recordMask)); end > uint64(r.Store.Size) {
 		c.Failf("record %d is outside the state of %d records", end-1, r.Store.Size)

@@ -10,7 +10,7 @@ import (
 // The offsets of the fields that have a fixed position in a blinded record without an extension.
 const (
 	blindOffset   = len(protocol.Hash{})
-	tagOffset     = blindOffset + len(blind{})
+	tagOffset     = blindOffset + len(Blind{})
 	shardOffset   = tagOffset + 4
 	keyHashOffset = shardOffset + 2
 	flagsOffset   = keyHashOffset + 20 // The presence flags of the two keys.
@@ -33,7 +33,7 @@ func decodePlainRecord(encoded []byte, shard protocol.ShardID, target *Record) (
 		return 0
 	}
 	*target = Record{}
-	target.LinkHash, target.Blind = protocol.Hash(encoded), blind(encoded[blindOffset:])
+	target.LinkHash, target.Blind = protocol.Hash(encoded), Blind(encoded[blindOffset:])
 	target.KeyHash, target.Balance = [20]byte(encoded[keyHashOffset:]), order.Uint64(encoded[balanceOffset:])
 	target.HighestNonce, rest = cutVarint(rest)
 	unusedRangeCount, rest := cutVarint(rest)

@@ -1,6 +1,7 @@
 package recordstore
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,13 +14,15 @@ import (
 func TestPlainDecoderAcceptsOnlyTheCanonicalEncodingOfARecord(t *testing.T) {
 	const shard, index = 2, 1
 	newStore := func() *Store {
-		store := &Store{Shard: shard, IsBlinded: true}
+		store := &Store{Shard: shard}
 		store.GrowStore(2)
 		return store
 	}
 	encodeRecord := func(store *Store) []byte {
 		var c codec.Codec
-		(&Coder{Store: store}).CodeRecord(index, &c)
+		(&Coder{Store: store, HasBlinds: true}).CodeRecord(index, &c)
+		stored := store.GetRecord(index)
+		require.Equal(t, slices.Concat(stored.LinkHash[:], stored.Blind[:], codec.Encode(new(store.CopyAccount(index)))), c.Buffer())
 		return c.Buffer()
 	}
 	rapid.Check(t, func(t *rapid.T) {
@@ -29,7 +32,7 @@ func TestPlainDecoderAcceptsOnlyTheCanonicalEncodingOfARecord(t *testing.T) {
 			KeyHash: rapid.Make[[20]byte]().Draw(t, "keyHash"), Balance: rapid.Uint64().Draw(t, "balance"),
 			HighestNonce: rapid.Uint64().Draw(t, "nonce"), EntryCount: rapid.Uint64().Draw(t, "entryCount"),
 			EntryHash: rapid.Make[protocol.Hash]().Draw(t, "entryHash"), LinkHash: rapid.Make[protocol.Hash]().Draw(t, "linkHash"),
-			Blind: rapid.Make[blind]().Draw(t, "blind"),
+			Blind: rapid.Make[Blind]().Draw(t, "blind"),
 		}
 		if rapid.Bool().Draw(t, "hasKeys") {
 			expected.PaymentKeys = protocol.KeyChain{Count: rapid.Uint64Min(1).Draw(t, "keyCount"), Hash: expected.LinkHash}

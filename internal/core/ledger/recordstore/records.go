@@ -1,10 +1,12 @@
 package recordstore
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/nalora/nalora/internal/core/ledger/merkle"
 	"github.com/nalora/nalora/internal/core/ledger/nonceset"
+	"github.com/nalora/nalora/internal/core/ledger/paged"
 	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/digest"
@@ -20,7 +22,7 @@ const (
 // Record holds the fields that every account has. It contains no pointer.
 type Record struct {
 	KeyHash [20]byte
-	// LastUnhashed is the account's newest receipt that receiptLog has not hashed. It is noReceipt between blocks.
+	// LastUnhashed is the account's newest receipt that is not yet hashed. It is 0 between blocks.
 	LastUnhashed ReceiptSlot
 	Balance      uint64
 	HighestNonce uint64
@@ -28,14 +30,27 @@ type Record struct {
 	EntryHash    protocol.Hash
 	LinkHash     protocol.Hash
 	PaymentKeys  protocol.KeyChain
-	// HasExtension spares most accounts the cache miss of looking for one.
-	HasExtension bool
-	// OwnsExtension is set while the executing block can modify the extension, which it has allocated.
-	OwnsExtension bool
-	// NeedsBlind is set from the account's first receipt in a block of version 2 until that block hashes its leaf.
-	NeedsBlind bool
-	Blind      blind // Unused in version 1.
+	Blind        Blind // Unused in protocol.LayoutPlain.
+	Flags        Flags
 }
+
+// Flags is the part of a Record that no hash covers.
+type Flags uint8
+
+// The bits of Flags.
+const (
+	// HasExtension spares most accounts the cache miss of looking for one.
+	HasExtension Flags = 1 << iota
+	// OwnsExtension is set while the executing block can modify the extension, which it has allocated.
+	OwnsExtension
+	// NeedsBlind is set from the account's first receipt in a block until that block hashes its leaf with a new blind.
+	NeedsBlind
+	// IsDirty is set while the record's leaf is out of date.
+	IsDirty
+)
+
+// Has reports whether flag is set.
+func (r *Record) Has(flag Flags) bool { return r.Flags&flag != 0 }
 
 // HasKeyHash compares in two parts, because a comparison of all 20 bytes compiles to a call.
 func (r *Record) HasKeyHash(keyHash *[20]byte) bool {
@@ -105,12 +120,11 @@ func CountPages(recordCount int) int { return (recordCount + RecordsPerPage - 1)
 type Store struct {
 	Shard protocol.ShardID
 	// FirstLeaf is the leaf index of record 0. It is 0 except in a snapshot's copy of some records.
-	FirstLeaf int
-	// IsBlinded selects the state tree of version 2.
-	IsBlinded  bool
+	FirstLeaf  int
 	Size       int
 	Pages      []*Page          // Nil where absent from memory.
 	Extensions []*ExtensionPage // Nil until an account of the page has one.
+	allocator  paged.Allocator[Page]
 }
 
 // GrowStore extends the store to size records. The caller must then set every added record.
@@ -122,7 +136,7 @@ func (s *Store) GrowStore(size int) {
 // AllocatePages appends pages until they hold size records.
 func (s *Store) AllocatePages(size int) {
 	for len(s.Pages)*RecordsPerPage < size {
-		s.Pages, s.Extensions = append(s.Pages, new(Page)), append(s.Extensions, nil)
+		s.Pages, s.Extensions = append(s.Pages, s.allocator.Allocate(CountPages(size))), append(s.Extensions, nil)
 	}
 }
 
@@ -137,7 +151,7 @@ func (s *Store) GetRecord(index uint32) *Record {
 
 // GetExtension returns the extension of the record at index, or nil.
 func (s *Store) GetExtension(index uint32) *Extension {
-	if s.GetRecord(index).HasExtension {
+	if s.GetRecord(index).Has(HasExtension) {
 		return s.Extensions[index/RecordsPerPage][index%RecordsPerPage]
 	}
 	return nil
@@ -153,7 +167,11 @@ func (s *Store) ReadExtension(index uint32) *Extension {
 
 // SetExtension must follow every assignment of a whole record.
 func (s *Store) SetExtension(index uint32, value *Extension) {
-	s.GetRecord(index).HasExtension = value != nil
+	if stored := s.GetRecord(index); value == nil {
+		stored.Flags &^= HasExtension
+	} else {
+		stored.Flags |= HasExtension
+	}
 	target := &s.Extensions[index/RecordsPerPage]
 	if *target == nil {
 		if value == nil {
@@ -164,7 +182,8 @@ func (s *Store) SetExtension(index uint32, value *Extension) {
 	(*target)[index%RecordsPerPage] = value
 }
 
-func (s *Store) isListHead(index uint32) bool { return s.FirstLeaf+int(index) == ListHeadIndex }
+// IsListHead reports whether the record at index starts the list of links.
+func (s *Store) IsListHead(index uint32) bool { return s.FirstLeaf+int(index) == ListHeadIndex }
 
 // HashAddresses sets each hashes[position] to the hash of the address of the record at indexes[position].
 func (s *Store) HashAddresses(hashes []protocol.Hash, indexes []uint32) {
@@ -187,7 +206,7 @@ func (s *Store) ListLinkStarts(indexes []uint32) []protocol.Hash {
 	hashes := make([]protocol.Hash, len(indexes))
 	s.HashAddresses(hashes, indexes)
 	for position, index := range indexes {
-		if s.isListHead(index) {
+		if s.IsListHead(index) {
 			hashes[position] = protocol.Hash{}
 		}
 	}
@@ -249,3 +268,29 @@ func (s *Store) PrefetchRecords(indexes []uint32) {
 		prefetch.Value(s.GetRecord(index))
 	}
 }
+
+// ListIndexes returns count consecutive indexes from firstIndex on.
+func ListIndexes(firstIndex, count int) []uint32 {
+	indexes := make([]uint32, count)
+	for position := range indexes {
+		indexes[position] = uint32(firstIndex + position)
+	}
+	return indexes
+}
+
+// ComputePrefixes sets prefixes to the first 64 bits of ListLinkStarts for the records from firstIndex on.
+func (s *Store) ComputePrefixes(prefixes []uint64, firstIndex int) {
+	var hashes [digest.BatchSize]protocol.Hash
+	for batch := range slices.Chunk(ListIndexes(firstIndex, len(prefixes)), digest.BatchSize) {
+		s.HashAddresses(hashes[:], batch)
+		for position, index := range batch {
+			prefixes[int(index)-firstIndex] = binary.BigEndian.Uint64(hashes[position][:])
+		}
+	}
+	if s.IsListHead(uint32(firstIndex)) {
+		prefixes[ListHeadIndex] = 0
+	}
+}
+
+// Blind is the secret that keeps the hash of an account's leaf from confirming a guess of its balance.
+type Blind [15]byte

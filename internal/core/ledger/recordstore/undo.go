@@ -63,14 +63,6 @@ func (l *UndoList) ReleasePages() {
 	*l = UndoList{}
 }
 
-// UndoLog reverts the accounts to their state before one block.
-type UndoLog struct {
-	UndoList
-	StoreSize int
-	// SavedLength is the number of entries that State.saveForSnapshots has seen.
-	SavedLength int
-}
-
 // PageDelta holds the records of an absent page that differ from the page table, by ascending index. It is immutable.
 type PageDelta []UndoEntry
 
@@ -91,13 +83,6 @@ func (d PageDelta) CountRecords() int {
 	return count
 }
 
-// RestoreRecords writes the records to store, which must cover their page.
-func (d PageDelta) RestoreRecords(store *Store) {
-	for position := range d {
-		d[position].RestoreRecord(store, d[position].Index-uint32(store.FirstLeaf))
-	}
-}
-
 // CopyRecords returns the records in recordMask of the page at pageIndex.
 func (s *Store) CopyRecords(pageIndex, recordMask uint32) PageDelta {
 	copied := make(PageDelta, 0, bits.OnesCount32(recordMask))
@@ -106,4 +91,11 @@ func (s *Store) CopyRecords(pageIndex, recordMask uint32) PageDelta {
 		copied = append(copied, UndoEntry{Extension: s.GetExtension(index), Index: index, Record: *s.GetRecord(index)})
 	}
 	return copied
+}
+
+// RestoreRecords writes the records to the page of store that starts at firstIndex.
+func (d PageDelta) RestoreRecords(store *Store, firstIndex uint32) {
+	for position := range d {
+		d[position].RestoreRecord(store, firstIndex+d[position].Index%RecordsPerPage)
+	}
 }

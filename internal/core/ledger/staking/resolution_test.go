@@ -183,6 +183,7 @@ func TestFeeThatItsSubmitterCannotPayIsRejected(t *testing.T) {
 
 func TestBankReferenceIsBookedOnce(t *testing.T) {
 	f := newFixture(t)
+	f.Version = protocol.Version4 // A block of version 3 can follow it.
 	submitAction := func(kind protocol.ActionKind, accountIndex int, reference string) string {
 		action := protocol.AccountAction{Kind: kind, Account: f.GetAccount(accountIndex).Address, Amount: 1000, Reference: reference}
 		result := f.AppendTransactions(f.SignOperation(f.owner, f.approveResolution(protocol.ResolutionContent{Action: &action})))

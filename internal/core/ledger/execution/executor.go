@@ -1,0 +1,80 @@
+package execution
+
+import (
+	"fmt"
+
+	"github.com/nalora/nalora/internal/core/ledger/accounts"
+	"github.com/nalora/nalora/internal/core/ledger/prefetch"
+	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
+	"github.com/nalora/nalora/internal/core/ledger/staking"
+	"github.com/nalora/nalora/protocol"
+)
+
+// CurrentRules are those of a block that this build proposes.
+var CurrentRules = protocol.FormatVersion(protocol.Version).GetRules()
+
+// Executor executes blocks on the accounts and the recent keys of one shard. It is not safe for concurrent use.
+type Executor struct {
+	genesis    *protocol.Genesis
+	accounts   *accounts.Table
+	recentKeys *recentkeys.Index
+
+	// The remaining fields are memory that each block reuses.
+	receipts receiptLog
+	outbox   outboxLog
+	// transactionIDs holds the concatenated IDs of the executed transactions, so that no later pass reads the transactions.
+	transactionIDs []byte
+	effects        []effect // Of the executing transaction.
+}
+
+// NewExecutor returns the executor of table and keys. Each of its methods takes the Version that these hold.
+func NewExecutor(genesis *protocol.Genesis, table *accounts.Table, keys *recentkeys.Index) *Executor {
+	return &Executor{genesis: genesis, accounts: table, recentKeys: keys}
+}
+
+// OmitReceipts leaves Result.Receipts and Result.ReceiptTree nil from now on.
+func (x *Executor) OmitReceipts() { x.receipts.isReused = true }
+
+// ExecuteBlock pushes a speculative block onto the accounts and the recent keys, and hashes it on at most coreCount cores. The caller
+// must have checked its time, its size and its version.
+func (x *Executor) ExecuteBlock(
+	parent *Version, blockTime protocol.Timestamp, candidates *protocol.Body, verifySlices BatchVerifier, coreCount int,
+) (result *Result, keyChange recentkeys.Change) {
+	x.accounts.RunBlock(candidates.Version.GetRules().Layout, coreCount, func() {
+		e := x.newExecution(parent, blockTime, candidates, coreCount)
+		e.executeBody(candidates, verifySlices)
+		result, keyChange = e.result, e.finishBlock()
+	})
+	return result, keyChange
+}
+
+// CheckTransaction returns the reason for which a block on parent with blockTime would skip transaction if it came first, or nil.
+func (x *Executor) CheckTransaction(parent *Version, transaction *protocol.Transaction, blockTime protocol.Timestamp) error {
+	checker := authorizer{accounts: x.accounts, recentKeys: x.recentKeys, parent: parent, blockTime: blockTime, rules: CurrentRules}
+	_, err := checker.authorizeTransaction(transaction)
+	return err
+}
+
+// PrefetchSenders loads what CheckTransaction reads for a few dozen transactions.
+func (x *Executor) PrefetchSenders(transactions []*protocol.Transaction) {
+	x.loadSenders(transactions)
+	senders := make([]*protocol.Address, 0, 2*prefetch.BatchSize)
+	for _, transaction := range transactions {
+		senders = append(senders, &transaction.Sender)
+	}
+	x.accounts.PrefetchSlots(senders)
+	x.accounts.PrepareLookups(senders)
+	x.prefetchPaymentKeys(transactions)
+}
+
+func (x *Executor) loadSenders(transactions []*protocol.Transaction) {
+	x.accounts.LoadAccounts(len(transactions), func(position int) *protocol.Address { return &transactions[position].Sender }, nil)
+}
+
+// CheckNotice returns nil if notice would take effect in a block on v.
+func (v *Version) CheckNotice(notice *protocol.Notice) error {
+	if notice.RestartOrderHash != nil {
+		return fmt.Errorf("%w: only a leader adds the notice of a restart order", staking.ErrInvalidNotice)
+	}
+	return v.newTransition(CurrentRules).ApplyNotice(notice)
+}

@@ -1,0 +1,1 @@
+# The account store at 12.5 million accounts
