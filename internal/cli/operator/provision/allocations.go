@@ -34,24 +34,24 @@ var allocationColumns = []spreadsheet.Column{
 }
 
 type allocationReader struct {
-	allocations []protocol.Allocations // By shard.
-	balances    *spreadsheet.AmountColumn
-	currency    *spreadsheet.CurrencyChecker
-	search      *spreadsheet.CurrencySearch
-	sum         uint64
-	firstLines  map[protocol.Address]int
+	spools   []*allocationSpool // By shard.
+	balances *spreadsheet.AmountColumn
+	currency *spreadsheet.CurrencyChecker
+	search   *spreadsheet.CurrencySearch
+	sum      uint64
 }
 
 // readAllocations returns the accounts of each shard, in the order of the file, and a warning for each part of it that is ignored.
-func (i *Inventory) readAllocations() (_ []protocol.Allocations, warnings []string, _ error) {
+// It keeps the accounts in spoolDirectory.
+func (i *Inventory) readAllocations(spoolDirectory string) (_ []*allocationSpool, warnings []string, _ error) {
 	file, err := os.Open(i.Allocations)
 	if err != nil {
 		return nil, nil, fmt.Errorf(`key "allocations": %w`, err)
 	}
 	defer file.Close()
-	reader := &allocationReader{allocations: make([]protocol.Allocations, len(i.Union.Accounts)), firstLines: map[protocol.Address]int{}}
+	reader := &allocationReader{spools: newAllocationSpools(spoolDirectory, len(i.Union.Accounts))}
 	reader.currency = &spreadsheet.CurrencyChecker{Network: i.Currency}
-	table, err := spreadsheet.Open(file, allocationColumns, spreadsheet.Options{})
+	table, err := spreadsheet.OpenStream(file, allocationColumns)
 	if err == nil {
 		balanceField := table.GetFieldIndex(columnBalance)
 		reader.balances, err = spreadsheet.NewAmountColumn(table, balanceField, spreadsheet.AmountFormat{}, reader.currency)
@@ -60,6 +60,9 @@ func (i *Inventory) readAllocations() (_ []protocol.Allocations, warnings []stri
 		reader.search, err = reader.currency.StartSearch(table, reader.balances.FieldIndex)
 		err = errors.Join(err, table.VisitRows(reader.readRow), reader.search.Finish(),
 			table.CheckSplitText(-1), reader.search.CheckMinorUnits())
+		for _, spool := range reader.spools {
+			err = errors.Join(err, spool.flushBuffers(), spool.checkDuplicates())
+		}
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w\nThe allocations take no flags: expected one table with the columns address and balance, "+
@@ -71,13 +74,13 @@ func (i *Inventory) readAllocations() (_ []protocol.Allocations, warnings []stri
 	if len(table.IgnoredSheetNames) > 0 {
 		warnings = append(warnings, fmt.Sprintf("the sheets %.40q of %s are ignored", table.IgnoredSheetNames, i.Allocations))
 	}
-	return reader.allocations, warnings, nil
+	return reader.spools, warnings, nil
 }
 
 func (r *allocationReader) readRow(row spreadsheet.Row) error {
 	address, addressErr := protocol.ParseAddress(row.Cells[columnAddress])
 	balance, balanceErr := r.balances.ReadAmount(row)
-	shardErr := address.Shard.Validate(len(r.allocations))
+	shardErr := address.Shard.Validate(len(r.spools))
 	switch {
 	case addressErr != nil:
 		return addressErr
@@ -89,10 +92,8 @@ func (r *allocationReader) readRow(row spreadsheet.Row) error {
 		return shardErr
 	case balance == r.sum && row.HasCell(totalLabelPattern.MatchString):
 		return errors.New("the row is labelled as a total, and equals the rows above it; remove it")
-	case r.firstLines[address] != 0:
-		return fmt.Errorf("address %s is already on line %d", address, r.firstLines[address])
 	}
-	r.firstLines[address], r.sum = row.Line, r.sum+balance
-	r.allocations[address.Shard] = append(r.allocations[address.Shard], protocol.Allocation{Address: address, Balance: balance})
-	return errors.Join(r.currency.CheckName(row.Cells[columnCurrency]), r.search.CheckRow(row))
+	r.sum += balance
+	err := r.spools[address.Shard].appendAllocation(&protocol.Allocation{Address: address, Balance: balance}, row.Line)
+	return errors.Join(err, r.currency.CheckName(row.Cells[columnCurrency]), r.search.CheckRow(row))
 }

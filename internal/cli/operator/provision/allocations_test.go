@@ -1,11 +1,16 @@
 package provision_test
 
 import (
+	"encoding/binary"
+	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"github.com/xuri/excelize/v2"
+
+	"github.com/nalora/nalora/protocol"
 )
 
 func TestAmbiguousAllocationsAreRefused(t *testing.T) {
@@ -54,4 +59,31 @@ func TestAmbiguousAllocationsAreRefused(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 2450000+10+11, result.Shards[0].Supply)
 	require.Contains(t, result.Warnings[0], `the columns ["name"]`)
+}
+
+func TestLargeAllocationsFileIsStreamed(t *testing.T) {
+	const rowCount = 100_000 // The reader holds only the first 4 MiB.
+	c, expected := newCeremony(t), make(protocol.Allocations, rowCount)
+	var rows strings.Builder
+	for index := range expected {
+		expected[index].Balance = uint64(1 + index)
+		binary.BigEndian.PutUint32(expected[index].Address.KeyHash[:], uint32(index))
+		_, _ = fmt.Fprintf(&rows, "%s;%d\r\n", expected[index].Address, expected[index].Balance)
+	}
+	valid := "\ufeffOpening balances\r\naddress;balance\r\n" + rows.String()
+	for expectedError, lastRows := range map[string]string{
+		fmt.Sprint("line 100003: address ", expected[7].Address, " is already on line 10"): expected[7].Address.String() + ";5\r\n",
+		"line 100003: the row exceeds": `"` + strings.Repeat("x", 17<<20),
+	} {
+		c.allocations = valid + lastRows
+		_, err := c.generate(t, "output")
+		require.ErrorContains(t, err, expectedError)
+	}
+	c.allocations = valid
+	result, err := c.generate(t, "output")
+	require.NoError(t, err)
+	require.Equal(t, protocol.HashValue(&expected), result.Shards[0].AllocationsHash)
+	spools, err := filepath.Glob(filepath.Join(c.directory, ".genesis-*"))
+	require.NoError(t, err)
+	require.Empty(t, spools)
 }

@@ -43,7 +43,12 @@ func Generate(inventory *Inventory, outputDirectory string) (*Result, error) {
 	}
 	defer os.RemoveAll(directory)
 	g := &generator{inventory: inventory, directory: directory}
-	allocations, warnings, err := inventory.readAllocations()
+	spoolDirectory, err := os.MkdirTemp(filepath.Dir(directory), ".genesis-spool-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(spoolDirectory)
+	allocations, warnings, err := inventory.readAllocations(spoolDirectory)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +103,7 @@ func (g *generator) getIdentity(node *InventoryNode, owner *protocol.Address) (*
 	return InitializeNode(filepath.Join(g.directory, node.Name), settings, owner)
 }
 
-func (g *generator) buildGenesis(allocations []protocol.Allocations) (*protocol.Genesis, error) {
+func (g *generator) buildGenesis(allocations []*allocationSpool) (*protocol.Genesis, error) {
 	inventory := g.inventory
 	epochDuration, err := time.ParseDuration(inventory.EpochDuration)
 	if err != nil {
@@ -161,7 +166,7 @@ func (g *generator) addGateways() error {
 	return configfile.EncodeFile(filepath.Join(g.directory, ClientConfigFileName), NewClientConfig(g.gateways))
 }
 
-func (g *generator) writeFiles(result *protocol.Genesis, allocations []protocol.Allocations) error {
+func (g *generator) writeFiles(result *protocol.Genesis, allocations []*allocationSpool) error {
 	if err := genesis.Write(filepath.Join(g.directory, genesis.FileName), result); err != nil {
 		return err
 	}

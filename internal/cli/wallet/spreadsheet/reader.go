@@ -71,6 +71,15 @@ type source struct {
 // unsupportedFormats maps the first bytes of a file to its description.
 var unsupportedFormats = map[string]string{"\xd0\xcf\x11\xe0": "an .xls or password-protected workbook", "%PDF": "a PDF document"}
 
+func checkSignature(data []byte) error {
+	for signature, description := range unsupportedFormats {
+		if bytes.HasPrefix(data, []byte(signature)) {
+			return fmt.Errorf("the file is %s; save it as .xlsx without a password, or as CSV UTF-8", description)
+		}
+	}
+	return nil
+}
+
 // Open reads a CSV file or an .xlsx workbook, and finds the header that names columns.
 func Open(input io.Reader, columns []Column, options Options) (*Table, error) {
 	data, err := io.ReadAll(io.LimitReader(input, MaxFileBytes+1))
@@ -80,10 +89,8 @@ func Open(input io.Reader, columns []Column, options Options) (*Table, error) {
 	if len(data) > MaxFileBytes {
 		return nil, fmt.Errorf("file exceeds the limit of %d bytes", MaxFileBytes)
 	}
-	for signature, description := range unsupportedFormats {
-		if bytes.HasPrefix(data, []byte(signature)) {
-			return nil, fmt.Errorf("the file is %s; save it as .xlsx without a password, or as CSV UTF-8", description)
-		}
+	if err := checkSignature(data); err != nil {
+		return nil, err
 	}
 	var sources []source
 	var sheetNames []string
