@@ -126,6 +126,20 @@ func TestGatewaysThatHideAReceiptCannotMakeAKeyPayAgain(t *testing.T) {
 	})
 }
 
+func TestGeneratedKeyNeedsNoHistoryAfterOtherHostsHavePaid(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{RecentKeys: fewRecentKeys}, func(t *testing.T, n *mockNetwork) {
+		host := n.openHost()
+		requirePayment(t, host, n.newPayment("", 0), client.StatusSettled)
+		n.useKeys(0, 3)
+		n.forgetKeys()
+		n.setFaults(gatewayFault{lacksKeys: true}, gatewayFault{lacksKeys: true}, gatewayFault{lacksKeys: true})
+		require.NoError(t, host.RefreshKeyCount(t.Context()))
+		requirePayment(t, host, n.newPayment("", 0), client.StatusSettled)
+		_, err := host.Pay(t.Context(), n.newPayment("derived", 0))
+		require.ErrorIs(t, err, client.ErrKeyHistory)
+	})
+}
+
 func TestStalePointIsRenewed(t *testing.T) {
 	for _, key := range []string{"named", ""} {
 		runOnNetwork(t, ledgertest.Options{RecentKeys: fewRecentKeys}, func(t *testing.T, n *mockNetwork) {

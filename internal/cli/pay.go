@@ -160,9 +160,14 @@ func (o *payOptions) payFile(command *cobra.Command, path string) (err error) {
 	defer wallet.client.Close()
 	ctx, cancel := context.WithTimeout(command.Context(), o.run.ProgressTimeout)
 	defer cancel()
+	readTariff := func() (protocol.Tariff, error) {
+		return wallet.client.GetTariff(ctx, wallet.account.GetAddress().Shard)
+	}
 	var networkErr error
-	if o.run.Tariff, networkErr = wallet.client.GetTariff(ctx, wallet.account.GetAddress().Shard); networkErr != nil && !o.run.IsDryRun {
-		return networkErr
+	if o.run.IsDryRun {
+		o.run.Tariff, networkErr = readTariff()
+	} else if o.run.Tariff, err = retryDuringOutage(ctx, readTariff); err != nil {
+		return err
 	}
 	o.file.Currency, o.file.ShardCount = o.run.Tariff.Currency, len(wallet.client.GetNetwork().Genesis.Shards)
 	if networkErr != nil {

@@ -82,7 +82,7 @@ func TestRepeatedBondResumesTheTransactionWithoutAResult(t *testing.T) {
 	require.Equal(t, balance, user.readBalance("net/validator-0-3/owner.key"))
 }
 
-func TestSendAndCancelWaitForAGateway(t *testing.T) {
+func TestPayingCommandsWaitForAGateway(t *testing.T) {
 	user := newTerminal(t)
 	network := user.startDevnet("--shards", "1")
 	payee := user.createWallet("payee.key", "0")
@@ -91,4 +91,6 @@ func TestSendAndCancelWaitForAGateway(t *testing.T) {
 	for _, arguments := range [][]string{{"send", payee, "1"}, {"send", payee, "1", "--key", "first"}, {"cancel", "--key", "first"}} {
 		user.requireFailure("--timeout of 1s passed", append(append([]string{"wallet"}, arguments...), "--timeout", "1s")...)
 	}
+	user.writeFile("rows.csv", "recipient,amount\n"+payee+",1\n")
+	user.requireFailure("deadline exceeded", "pay", "rows.csv", "--total", "1", "--timeout", "1s")
 }
