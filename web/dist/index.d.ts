@@ -1,4 +1,4 @@
-import type { Balance, Currency, Entry, KeyResult, Payment, PaymentResult, SignedPayment, Signer, Tariff, WalletOptions } from "./types.js";
+import type { Balance, Currency, Entry, KeyResult, Payment, PaymentResult, RecipientStatus, Refund, RefundTotals, RequestState, SignedPayment, SignedRequest, Signer, Tariff, WalletOptions } from "./types.js";
 export * from "./types.js";
 /** Returns the Signer of a Web Crypto Ed25519 key pair, whose private key need not be extractable. */
 export declare function createSigner(keys: CryptoKeyPair): Promise<Signer>;
@@ -28,6 +28,8 @@ export declare class Wallet {
     generateKey(): Promise<string>;
     /** Rejects with invalid_input if the content of payment is invalid. It contacts no gateway, and does not check the balance. */
     validatePayment(payment: Payment): Promise<void>;
+    /** Reports whether recipient has an account, and whether its shard certifies blocks. */
+    checkRecipient(recipient: string): Promise<RecipientStatus>;
     /** Pays, and waits up to 60 seconds for the verified result. Until that is final, repeat the call with the result's key. */
     pay(payment: Payment, onDebited?: () => void): Promise<KeyResult>;
     /** Returns the result of the payment that key names. "unknown" is no proof that there is none. */
@@ -38,6 +40,25 @@ export declare class Wallet {
     signPayment(payment: Payment): Promise<SignedPayment>;
     /** Waits up to 60 seconds for the verified result. The payer's wallet cancels a payment that has expired, for a fee of at most its maxFee. */
     submitPayment(payment: SignedPayment, onDebited?: () => void): Promise<PaymentResult>;
+    /** Signs a new request for a payment to this account, which lasts an hour by default. reference has at most 39 bytes. */
+    createRequest({ amount, reference, validForMs }: {
+        amount: bigint;
+        reference?: string;
+        validForMs?: number;
+    }): Promise<SignedRequest>;
+    /** Returns the terms of a `nalora:` link whose signature is valid. It contacts no gateway. */
+    parseRequest(link: string): Promise<SignedRequest>;
+    /** Pays link once, however often and on whichever device it is called. Repeat the call until the result is final or "expired". */
+    payRequest(link: string, options?: {
+        maxFee?: bigint;
+        acceptsUnverifiedSigner?: boolean;
+    }, onDebited?: () => void): Promise<PaymentResult>;
+    /** For the payee, it covers every payer. For any other account, it covers that account's own payment. */
+    getRequestState(link: string): Promise<RequestState>;
+    /** Pays a refund once, and never more than its original. Repeat the call unchanged until the result is final. */
+    refund({ originalId, id, amount, maxFee }: Refund, onDebited?: () => void): Promise<PaymentResult>;
+    /** Proves how much of a payment to this account it has refunded. */
+    getRefundTotals(originalId: string): Promise<RefundTotals>;
     /** Ends the wallet's requests, also those for payments without a final result. It withdraws nothing. */
     close(): Promise<void>;
 }

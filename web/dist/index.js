@@ -864,7 +864,7 @@ var NaloraError = class extends Error {
 var callbackName = "naloraModuleStarted";
 var stallTimeoutMs = 3e4;
 async function openCompressedModule() {
-  const url = new URL("./nalora-3197b60b852b100d.wasm.xz", import.meta.url);
+  const url = new URL("./nalora-88a8f32d4d8ded90.wasm.xz", import.meta.url);
   if (url.protocol === "file:") {
     const specifier = "node:fs/promises";
     const { readFile } = await import(
@@ -941,6 +941,9 @@ function encodePayment({ key, recipient, amount, reference, maxFee, validUntil }
 function decodeResult(result) {
   return Object.defineProperty(result, "fee", { value: BigInt(result.fee), enumerable: false });
 }
+function decodeRequest(request) {
+  return { ...request, amount: BigInt(request.amount), expiresAt: new Date(request.expiresAt) };
+}
 function convertError({ code, message }) {
   throw new NaloraError(code, message);
 }
@@ -968,7 +971,7 @@ var Wallet = class _Wallet {
     };
     const publicKey = Array.from(signer.publicKey, (byte) => byte.toString(16).padStart(2, "0")).join("");
     const module = await loadModule();
-    return new _Wallet(module, await module.openWallet(JSON.stringify({ ...config, publicKey }), host).catch(convertError));
+    return new _Wallet(module, await module.openWallet(JSON.stringify({ config, publicKey }), host).catch(convertError));
   }
   async #callMethod(name, request = {}, callback) {
     const keepAlive = setInterval(() => {
@@ -987,8 +990,9 @@ var Wallet = class _Wallet {
   }
   /** Proves the fee and the currency. It contacts a gateway once per epoch. */
   async getTariff() {
-    const tariff = await this.#callMethod("getTariff");
-    return { ...tariff, fee: BigInt(tariff.fee), formatAmount: (minorUnits) => this.formatAmount(minorUnits, tariff.currency) };
+    const { fee, currencyCode: code, decimals } = await this.#callMethod("getTariff");
+    const currency = code === "" ? void 0 : { code, decimals };
+    return { fee: BigInt(fee), ...currency && { currency }, formatAmount: (minorUnits) => this.formatAmount(minorUnits, currency) };
   }
   /** Is Tariff.formatAmount for a stored currency, so it also works offline. */
   formatAmount(minorUnits, currency) {
@@ -1021,6 +1025,10 @@ var Wallet = class _Wallet {
   async validatePayment(payment) {
     await this.#callMethod("validatePayment", encodePayment(payment));
   }
+  /** Reports whether recipient has an account, and whether its shard certifies blocks. */
+  checkRecipient(recipient) {
+    return this.#callMethod("checkRecipient", String(recipient));
+  }
   /** Pays, and waits up to 60 seconds for the verified result. Until that is final, repeat the call with the result's key. */
   async pay(payment, onDebited) {
     return this.#callMethod("pay", encodePayment(payment), onDebited).then(decodeResult);
@@ -1040,6 +1048,36 @@ var Wallet = class _Wallet {
   /** Waits up to 60 seconds for the verified result. The payer's wallet cancels a payment that has expired, for a fee of at most its maxFee. */
   submitPayment(payment, onDebited) {
     return this.#callMethod("submitPayment", { transaction: payment.transaction, key: payment.key }, onDebited).then(decodeResult);
+  }
+  /** Signs a new request for a payment to this account, which lasts an hour by default. reference has at most 39 bytes. */
+  async createRequest({ amount, reference = "", validForMs }) {
+    return this.#callMethod("createRequest", { amount: String(amount), reference: checkText("reference", reference), validForMs }).then(decodeRequest);
+  }
+  /** Returns the terms of a `nalora:` link whose signature is valid. It contacts no gateway. */
+  async parseRequest(link) {
+    return this.#callMethod("parseRequest", checkText("link", link)).then(decodeRequest);
+  }
+  /** Pays link once, however often and on whichever device it is called. Repeat the call until the result is final or "expired". */
+  async payRequest(link, options, onDebited) {
+    const request = { link: checkText("link", link), maxFee: options?.maxFee?.toString(), acceptsUnverifiedSigner: options?.acceptsUnverifiedSigner };
+    return this.#callMethod("payRequest", request, onDebited).then(decodeResult);
+  }
+  /** For the payee, it covers every payer. For any other account, it covers that account's own payment. */
+  async getRequestState(link) {
+    return this.#callMethod("getRequestState", checkText("link", link));
+  }
+  /** Pays a refund once, and never more than its original. Repeat the call unchanged until the result is final. */
+  async refund({ originalId, id, amount, maxFee }, onDebited) {
+    if (amount !== void 0 && !(amount > 0n)) {
+      throw new NaloraError("invalid_input", `amount is ${amount}, expected more than 0`);
+    }
+    const request = { originalId: String(originalId), id: checkText("id", id), amount: amount?.toString(), maxFee: maxFee?.toString() };
+    return this.#callMethod("refund", request, onDebited).then(decodeResult);
+  }
+  /** Proves how much of a payment to this account it has refunded. */
+  async getRefundTotals(originalId) {
+    const { refunded, refundable, count } = await this.#callMethod("getRefundTotals", String(originalId));
+    return { refunded: BigInt(refunded), refundable: BigInt(refundable), count };
   }
   /** Ends the wallet's requests, also those for payments without a final result. It withdraws nothing. */
   async close() {

@@ -99,6 +99,13 @@ export interface Tariff {
     /** Returns "25.00 EUR" for 2500n, or "2500 minor units" without a currency. */
     formatAmount(minorUnits: bigint): string;
 }
+/**
+ * With any status but "ready", ask the payer before you pay. Whether an account exists is a gateway's statement without a proof.
+ * - missing: the address has never received money.
+ * - stalled: its shard does not certify blocks, so the credit would wait.
+ * - unchecked: no gateway of its shard has responded.
+ */
+export type RecipientStatus = "ready" | "missing" | "stalled" | "unchecked";
 export interface Payment {
     /**
      * Names the payment within its account, in 1 to 255 bytes of UTF-8: use the ID of your own record. One key pays once, from
@@ -115,6 +122,33 @@ export interface Payment {
     /** The latest block time at which the payment can execute, at most 24 hours ahead. Count it from `Balance.time`. */
     validUntil?: Date;
 }
+/** A request that its payee has signed. */
+export interface SignedRequest {
+    /** Store it with your order, and show it to the payer. */
+    link: string;
+    payee: string;
+    amount: bigint;
+    reference: string;
+    expiresAt: Date;
+}
+/** Only "paid" is final: a payment from another shard that was debited in time is credited however late. */
+export type RequestState = "open" | "paid" | "expired";
+export interface Refund {
+    /** The Entry.id of a credit. */
+    originalId: string;
+    /** Names the refund among those of its original, in 1 to 40 ASCII characters without spaces. */
+    id: string;
+    /** In minor units. The default is all that remains. */
+    amount?: bigint;
+    maxFee?: bigint;
+}
+/** Amounts are minor units. */
+export interface RefundTotals {
+    refunded: bigint;
+    refundable: bigint;
+    /** The number of refunds, including rejected ones. */
+    count: number;
+}
 /** Store it as JSON until its result is final. Submitting it again can never pay twice. */
 export interface SignedPayment {
     id: string;
@@ -125,7 +159,7 @@ export interface SignedPayment {
 /**
  * - settled, rejected, not_executed: final and proved.
  * - debited: proved. The recipient's shard will credit it.
- * - expired (from `pay` with `validUntil`, or from `submitPayment` if its cancellation is refused): proved. The key was unused after the deadline, and no fee was charged.
+ * - expired (from `pay` with `validUntil`, from `payRequest`, or from `submitPayment` if its cancellation is refused): proved. The key was unused after the deadline, and no fee was charged.
  *   Stop repeating the call. It is not final for the key, which can still pay with a later `validUntil`.
  * - conflict: the key names a payment with another recipient, amount or reference.
  * - refused (only in a KeyResult), unknown: nothing is proved, and it may still execute.
@@ -151,10 +185,12 @@ export interface KeyResult extends PaymentResult {
  * - invalid_input: an option or a payment is invalid, and nothing was sent.
  * - unconfirmed: too few witnesses agreed on a new epoch.
  * - conflict: the shard has two certified histories. The storage holds the evidence, under a key that ends in "/evidence".
+ * - other_branch: no gateway proves a chain that extends the checkpoint. If the union confirms that it has reverted blocks, clear the storage.
  * - key_refused: a gateway says that the key may not read the account, as after a key rotation, and no other served the request.
+ * - unverified_signer: a request is not provably signed by its payee. Pay it only with the payer's consent, as `acceptsUnverifiedSigner`.
  * - unavailable: no gateway gave a valid response, or the module failed to load. Repeat the call.
  */
-export type ErrorCode = "invalid_input" | "unconfirmed" | "conflict" | "key_refused" | "unavailable";
+export type ErrorCode = "invalid_input" | "unconfirmed" | "conflict" | "other_branch" | "key_refused" | "unverified_signer" | "unavailable";
 export declare class NaloraError extends Error {
     readonly code: ErrorCode;
     readonly name = "NaloraError";
