@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -41,6 +42,9 @@ func newMergeCommand() *cobra.Command {
 	return command
 }
 
+// mergeGCPercent keeps the heap near its live size. Its large tables hold no pointers, so a collection is cheap.
+const mergeGCPercent = 15
+
 var errUndecided = errors.New("the run violates no promise, but leaves one undecided")
 
 // checkRecords writes the output files and the summary. It returns an error unless the run passed.
@@ -48,6 +52,7 @@ func checkRecords(
 	command *cobra.Command, s *benchmark.Scenario, schedule *workload.Schedule,
 	inventory *benchmark.Inventory, recordPaths []string, outputDirectory string,
 ) error {
+	defer debug.SetGCPercent(debug.SetGCPercent(mergeGCPercent))
 	merged, err := history.Merge(s, schedule, inventory, recordPaths)
 	if err != nil {
 		return err

@@ -3,6 +3,8 @@ package devnet
 import (
 	"errors"
 	"fmt"
+	"math"
+	"math/bits"
 	"runtime"
 	"time"
 
@@ -19,7 +21,7 @@ const (
 	unionKeyCount  = 3
 	// ownerReserve is what a validator's owner holds beyond its stake, for fees and further bonds.
 	ownerReserve        = 1_000_000_000_000
-	maxAccountCount     = 100_000_000
+	maxAccountCount     = 1_000_000_000
 	maxGatewaysPerShard = 256
 	accountsPerTask     = 4096
 )
@@ -127,12 +129,7 @@ func (s *Spec) listValidators(shard protocol.ShardID) (ids []ValidatorID) {
 
 // BuildAllocations returns the accounts of shard by ascending index, followed by the validators' owners.
 func (s *Spec) BuildAllocations(shard protocol.ShardID) protocol.Allocations {
-	return s.buildAllocations(shard, true)
-}
-
-// buildAllocations leaves the accounts' addresses zero unless derivesAddresses is set.
-func (s *Spec) buildAllocations(shard protocol.ShardID, derivesAddresses bool) protocol.Allocations {
-	allocations := make(protocol.Allocations, (s.AccountCount+s.ShardCount-1-int(shard))/s.ShardCount)
+	allocations := make(protocol.Allocations, s.countAccountsBelow(shard, s.AccountCount))
 	var tasks errgroup.Group
 	tasks.SetLimit(runtime.GOMAXPROCS(0))
 	for begin := 0; begin < len(allocations); begin += accountsPerTask {
@@ -140,14 +137,33 @@ func (s *Spec) buildAllocations(shard protocol.ShardID, derivesAddresses bool) p
 			for position := begin; position < min(begin+accountsPerTask, len(allocations)); position++ {
 				index := position*s.ShardCount + int(shard)
 				allocations[position].Balance = s.GetInitialBalance(index)
-				if derivesAddresses {
-					_, allocations[position].Address = s.DeriveAccount(index)
-				}
+				_, allocations[position].Address = s.DeriveAccount(index)
 			}
 			return nil
 		})
 	}
 	_ = tasks.Wait() // No task fails.
+	return append(allocations, s.buildOwnerAllocations(shard)...)
+}
+
+func (s *Spec) countAccountsBelow(shard protocol.ShardID, limit int) int {
+	return (limit + s.ShardCount - 1 - int(shard)) / s.ShardCount
+}
+
+// summarizeAllocations returns a few allocations with the same sum as BuildAllocations, or with one that exceeds every limit.
+func (s *Spec) summarizeAllocations(shard protocol.ShardID) protocol.Allocations {
+	multiply := func(count int, balance uint64) protocol.Allocation {
+		if overflow, product := bits.Mul64(uint64(count), balance); overflow == 0 {
+			return protocol.Allocation{Balance: product}
+		}
+		return protocol.Allocation{Balance: math.MaxUint64}
+	}
+	firmCount := s.countAccountsBelow(shard, s.FirmCount)
+	walletCount := s.countAccountsBelow(shard, s.AccountCount) - firmCount
+	return append(s.buildOwnerAllocations(shard), multiply(firmCount, s.FirmBalance), multiply(walletCount, s.WalletBalance))
+}
+
+func (s *Spec) buildOwnerAllocations(shard protocol.ShardID) (allocations protocol.Allocations) {
 	for _, id := range s.listValidators(shard) {
 		owner := protocol.Allocation{Address: protocol.NewAddress(shard, s.DeriveKeys(id).Owner.PublicKey()), Balance: ownerReserve}
 		if id.Generation > 0 {
@@ -194,7 +210,10 @@ func (s *Spec) BuildGenesis() (*protocol.Genesis, map[protocol.ShardID]protocol.
 				Stake:        stake,
 			})
 		}
-		allocations := s.buildAllocations(shard, len(s.AllocationsHashes) == 0)
+		allocations := s.summarizeAllocations(shard)
+		if len(s.AllocationsHashes) == 0 {
+			allocations = s.BuildAllocations(shard)
+		}
 		entry, err := genesis.BuildShard(protocol.NewAddress(shard, DeriveUnionAccountKey(s.Seed).PublicKey()), validators, allocations)
 		if err != nil {
 			return nil, nil, err

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 type StartOptions struct {
 	CPUs         []int    // The cores that the process may use; all if empty.
 	Environment  []string // KEY=value entries, added to this process's environment.
+	Executable string // If not empty, it replaces Supervisor.Executable.
 	Restored     bool     // Passes --restored to a validator.
 	RestartOrder string   // If not empty, the node, which must be a validator, gets this path as --restart-order.
 }
@@ -68,7 +70,7 @@ func (s *Supervisor) Start(node *Node, options StartOptions) (*Process, error) {
 }
 
 func (s *Supervisor) buildCommand(node *Node, options StartOptions) (*exec.Cmd, error) {
-	executable := s.Executable
+	executable := cmp.Or(options.Executable, s.Executable)
 	if executable == "" {
 		var err error
 		if executable, err = os.Executable(); err != nil {

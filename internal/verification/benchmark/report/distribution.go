@@ -64,6 +64,12 @@ func newDistribution[T Number | float32](values []T) Distribution {
 	return Distribution{P50: getPercentile(50), P90: getPercentile(90), P99: getPercentile(99), Max: getPercentile(100), Count: len(values)}
 }
 
+// summarizeMicros is newDistribution for values in microseconds.
+func summarizeMicros(values []float32) Distribution {
+	d := newDistribution(values)
+	return Distribution{P50: d.P50 / 1e3, P90: d.P90 / 1e3, P99: d.P99 / 1e3, Max: d.Max / 1e3, Count: d.Count}
+}
+
 func computeLatency(scheduledMicros, verifiedMicros int64) Number {
 	if verifiedMicros == record.Never {
 		return Number(math.Inf(1))
@@ -105,16 +111,17 @@ func measureRowLatencies(h *history.History, interval history.Interval, isInclud
 	return samples.summarize()
 }
 
-type latencySamples struct{ sameShard, crossShard []Number }
+// latencySamples holds microseconds, which a float32 represents exactly up to 16 s.
+type latencySamples struct{ sameShard, crossShard []float32 }
 
 // addRow adds the latency of the row at index, if that is valid.
 func (s *latencySamples) addRow(h *history.History, index int) {
 	if !h.IsValid(index) {
 		return
 	}
-	latency := Number(math.Inf(1))
+	latency := float32(math.Inf(1))
 	if outcome := &h.Outcomes[index]; outcome.Result == record.ResultSettled {
-		latency = computeLatency(h.GetScheduledMicros(index), outcome.FinalMicros)
+		latency = float32(outcome.FinalMicros - h.GetScheduledMicros(index))
 	}
 	if source, destination := h.GetRoute(index); source == destination {
 		s.sameShard = append(s.sameShard, latency)
@@ -124,7 +131,7 @@ func (s *latencySamples) addRow(h *history.History, index int) {
 }
 
 func (s *latencySamples) summarize() Latencies {
-	return Latencies{newDistribution(s.sameShard), newDistribution(s.crossShard)}
+	return Latencies{summarizeMicros(s.sameShard), summarizeMicros(s.crossShard)}
 }
 
 // Comparison sets the latencies during an event beside those before it.

@@ -118,7 +118,7 @@ func (c *blockClocks) measurePhases(isCrossShard bool, fsyncMillis Number) (resu
 	}
 	var rowIndexes []int32
 	var boundaries []int64
-	var limits []Number
+	var limits []float32
 	durations := make([][]float32, len(names)+1) // In milliseconds, by phase and position in rowIndexes.
 	for index := range c.Rows {
 		source, destination := c.GetRoute(index)
@@ -130,7 +130,7 @@ func (c *blockClocks) measurePhases(isCrossShard bool, fsyncMillis Number) (resu
 		if !isKnown {
 			continue
 		}
-		rowIndexes, limits = append(rowIndexes, int32(index)), append(limits, c.computeLimit(index, fsyncMillis))
+		rowIndexes, limits = append(rowIndexes, int32(index)), append(limits, float32(c.computeLimit(index, fsyncMillis)))
 		for phase := range names {
 			durations[phase] = append(durations[phase], float32(toMillis(boundaries[phase+1]-boundaries[phase])))
 		}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/nalora/nalora/internal/verification/benchmark"
 	"github.com/nalora/nalora/internal/verification/benchmark/check"
@@ -97,17 +98,34 @@ type Shard struct {
 func Build(h *history.History) *Report {
 	r := &Report{
 		Version: formatVersion, Passed: len(h.Errors) == 0, Submissions: len(h.Rows), Results: map[string]int{}, Causes: map[string]int64{},
-		Latencies: measureLatencies(h, wholeRun, nil), Promises: check.CheckPromises(h), Errors: append([]string{}, h.Errors...),
-		Phones:       measureRowLatencies(h, wholeRun, func(index int) bool { return h.Rows[index].IsPhone }),
-		MissingHosts: append([]string{}, h.MissingHosts...),
-		Wakes:        buildWakes(h), Stalls: buildStalls(h), Faults: buildFaults(h), Restarts: buildRestarts(h), Turnover: buildTurnover(h),
-		FalsifiedCounts: h.FalsifiedCounts, ByzantineMessages: h.ByzantineCounts,
-		ByzantineTurns: buildByzantineTurns(h), CrashTrials: buildCrashTrials(h),
-		Nodes: buildNodes(h), Timeline: buildTimeline(h), Run: buildRun(h), Scenario: h.Scenario, GoVersion: runtime.Version(),
+		Errors: append([]string{}, h.Errors...), MissingHosts: append([]string{}, h.MissingHosts...),
+		FalsifiedCounts: h.FalsifiedCounts, ByzantineMessages: h.ByzantineCounts, Restarts: buildRestarts(h), Turnover: buildTurnover(h),
+		Nodes: buildNodes(h), Run: buildRun(h), Scenario: h.Scenario, GoVersion: runtime.Version(),
 	}
+	var sections sync.WaitGroup // Each passes over all rows.
+	sections.Go(func() { r.Promises = check.CheckPromises(h) })
+	sections.Go(func() { r.Time = buildTime(h, r.Nodes) })
+	sections.Go(func() { r.addLatencies(h) })
+	sections.Go(func() { r.Timeline, r.Shards = buildTimeline(h), buildShards(h) })
+	sections.Go(func() { r.Wakes, r.Stalls, r.Faults = buildWakes(h), buildStalls(h), buildFaults(h) })
+	sections.Go(func() { r.ByzantineTurns, r.CrashTrials = buildByzantineTurns(h), buildCrashTrials(h) })
+	r.addResults(h)
+	r.FinalBalances = FinalBalances{Named: h.NamedAccountCount, Selected: len(h.AuditedAccounts)}
+	r.FinalBalances.IsSample = r.FinalBalances.Selected < r.FinalBalances.Named
+	_, r.FinalBalances.Read = summarizeReads(h.FinalBalances)
+	r.BalanceReads.Latency, r.BalanceReads.Verified = summarizeReads(h.Reads)
+	r.BalanceReads.Failed = len(h.Reads) - r.BalanceReads.Verified
+	sections.Wait()
 	for _, verdict := range r.Promises {
 		r.Passed = r.Passed && verdict.Held && verdict.Undecided == 0
 	}
+	for index := range r.Loads {
+		r.LoadMaxSendLag = max(r.LoadMaxSendLag, r.Loads[index].SendLag.Max)
+	}
+	return r
+}
+
+func (r *Report) addResults(h *history.History) {
 	for _, load := range h.Loads {
 		for cause, count := range load.Causes {
 			r.Causes[cause] += count
@@ -123,32 +141,32 @@ func Build(h *history.History) *Report {
 	}
 	r.SettledPerSecond = Number(settledCount) / Number(h.Scenario.Duration.Seconds())
 	r.Resources = buildResources(h, r.Nodes, settledCount)
-	r.Loads, r.WithoutSlowLoads = buildLoads(h), r.Latencies
-	if hasSlowLoad(r.Loads) {
-		r.WithoutSlowLoads = measureRowLatencies(h, wholeRun, func(index int) bool { return !r.Loads[h.GetLoad(index).Index].IsSlow })
-	}
-	for index := range r.Loads {
-		r.LoadMaxSendLag = max(r.LoadMaxSendLag, r.Loads[index].SendLag.Max)
-	}
-	r.FinalBalances = FinalBalances{
-		Named:    h.NamedAccountCount,
-		Selected: len(h.AuditedAccounts),
-		IsSample: len(h.AuditedAccounts) < h.NamedAccountCount,
-	}
-	_, r.FinalBalances.Read = summarizeReads(h.FinalBalances)
-	r.Time = buildTime(h, r.Nodes)
-	r.BalanceReads.Latency, r.BalanceReads.Verified = summarizeReads(h.Reads)
-	r.BalanceReads.Failed = len(h.Reads) - r.BalanceReads.Verified
-	for _, shard := range h.Shards {
-		r.Shards = append(r.Shards, buildShard(h, shard))
-	}
-	return r
 }
 
-func buildShard(h *history.History, shard *history.Shard) Shard {
+func (r *Report) addLatencies(h *history.History) {
+	r.Latencies, r.Loads = measureLatencies(h, wholeRun, nil), buildLoads(h)
+	r.Phones = measureRowLatencies(h, wholeRun, func(index int) bool { return h.Rows[index].IsPhone })
+	if r.WithoutSlowLoads = r.Latencies; hasSlowLoad(r.Loads) {
+		r.WithoutSlowLoads = measureRowLatencies(h, wholeRun, func(index int) bool { return !r.Loads[h.GetLoad(index).Index].IsSlow })
+	}
+}
+
+func buildShards(h *history.History) (shards []Shard) {
+	samples := make([]latencySamples, len(h.Shards))
+	for index := range h.Rows {
+		source, _ := h.GetRoute(index)
+		samples[source].addRow(h, index)
+	}
+	for index, shard := range h.Shards {
+		shards = append(shards, buildShard(h, shard, samples[index].summarize()))
+	}
+	return shards
+}
+
+func buildShard(h *history.History, shard *history.Shard, latencies Latencies) Shard {
 	loadPeriod := getLoadPeriod(h)
 	result := Shard{
-		Shard: shard.Index, Latencies: measureLatencies(h, wholeRun, func(source, _ int) bool { return source == shard.Index }),
+		Shard: shard.Index, Latencies: latencies,
 		BlocksPerSecond: Number(shard.SearchCertification(loadPeriod.EndMicros)-shard.SearchCertification(0)) /
 			toSeconds(loadPeriod.EndMicros),
 		MaxByzantineShare: findMaxByzantineShare(h, shard),
