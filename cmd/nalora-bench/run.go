@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 
@@ -42,6 +43,17 @@ func (f *hostFlags) completeOptions(command *cobra.Command) (err error) {
 		}
 		if !slices.Contains(f.options.Profiles, process) {
 			f.options.Profiles = append(f.options.Profiles, process)
+		}
+	}
+	for _, program := range f.options.Scenario.ListPrograms() {
+		if *program == "" {
+			continue
+		}
+		if *program, err = filepath.Abs(*program); err == nil {
+			_, err = exec.LookPath(*program)
+		}
+		if err != nil {
+			return fmt.Errorf("the scenario's program: %w", err)
 		}
 	}
 	f.options.Logger = newLogger(command)

@@ -295,7 +295,8 @@ func TestInvalidInputStartsNothing(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "output")
 	for expectedText, arguments := range map[string][]string{
 		"load.trace":           {"--set", "load.trace=absent.csv"},
-		"line 2: recipient":    {"--set", "load.trace=kinds.csv", "--set", "network.accounts=2", "--set", "network.firms=0"},
+		"no header":            {"--set", "load.trace=small.toml"},
+		"scenario's program":   {"--set", "network.program=absent"},
 		"has no process":       {"--profile", "validator-9-0"},
 		"unknown key load.rat": {"--set", "load.rat=1"},
 	} {

@@ -14,7 +14,7 @@ import (
 type StartOptions struct {
 	CPUs         []int    // The cores that the process may use; all if empty.
 	Environment  []string // KEY=value entries, added to this process's environment.
-	Executable string // If not empty, it replaces Supervisor.Executable.
+	Executable   string   // If not empty, it replaces Supervisor.Executable.
 	Restored     bool     // Passes --restored to a validator.
 	RestartOrder string   // If not empty, the node, which must be a validator, gets this path as --restart-order.
 }

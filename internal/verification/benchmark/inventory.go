@@ -154,7 +154,10 @@ func (i *Inventory) ListEndpoints() map[Process]Endpoint {
 // ComputeFingerprint identifies the combination of s and i, wherever the files are.
 func (i *Inventory) ComputeFingerprint(s *Scenario) string {
 	portable := *s
-	portable.Load.Trace = filepath.Base(s.Load.Trace)
+	portable.Faults = slices.Clone(s.Faults)
+	for _, path := range append(portable.ListPrograms(), &portable.Load.Trace) {
+		*path = filepath.Base(*path)
+	}
 	encoded, _ := json.Marshal([]any{&portable, i}) // Validation excludes the only failing values, NaN and infinity.
 	digest := sha256.Sum256(encoded)
 	return hex.EncodeToString(digest[:8])

@@ -25,11 +25,11 @@ func ReadFile(path string, overrides []string) (*Scenario, error) {
 		return nil, fmt.Errorf("scenario %s: %w", path, err)
 	}
 	s.Path = path
-	configfile.ResolvePaths(path, &s.Load.Trace)
+	configfile.ResolvePaths(path, append(s.ListPrograms(), &s.Load.Trace)...)
 	return s, nil
 }
 
-// Parse is ReadFile for text in memory. It leaves Load.Trace as written.
+// Parse is ReadFile for text in memory. It leaves the paths as written.
 func Parse(text []byte, overrides []string) (*Scenario, error) {
 	text = bytes.TrimPrefix(text, []byte("\ufeff"))
 	s := newDefaultScenario()
@@ -51,6 +51,7 @@ func Parse(text []byte, overrides []string) (*Scenario, error) {
 	if err := s.validate(); err != nil {
 		return nil, err
 	}
+	s.divideStaggeredFaults()
 	s.addCrashTrials()
 	if err := s.validate(); err != nil { // The trials can exceed the limits on the duration and the rows.
 		return nil, err

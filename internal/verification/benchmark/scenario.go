@@ -67,6 +67,8 @@ type Network struct {
 	ClientTLS               bool   `toml:"client_tls" json:"client_tls"`
 	// DiskBudgetMiB, unless 0, is the budget of each node. The nodes of each host then share an archive.
 	DiskBudgetMiB int `toml:"disk_budget_mib" json:"disk_budget_mib,omitempty"`
+	// Program is what the nodes run at the start, relative to the scenario file. The default is this program.
+	Program string `toml:"program" json:"program,omitempty"`
 	// RecentKeys is protocol.Genesis.RecentKeys.
 	RecentKeys uint64 `toml:"recent_keys" json:"recent_keys,omitempty"`
 }
@@ -111,6 +113,12 @@ type Load struct {
 	// NewAccountShare is the share of generated transfers whose recipient has an unused index from Network.Accounts on.
 	NewAccountShare float64 `toml:"new_account_share" json:"new_account_share,omitempty"`
 	Gateways        []int   `toml:"gateways" json:"gateways,omitempty"` // The indexes that it uses in each shard; by default all.
+	// RetryShare is the share of the generated submissions that repeat a recent transfer. They come on top of Rate.
+	RetryShare float64     `toml:"retry_share" json:"retry_share,omitempty"`
+	HotRegions []HotRegion `toml:"hot_region" json:"hot_regions,omitempty"`
+	// HotAccountShare is the share of generated transfers whose recipient is replaced by HotAccount.
+	HotAccountShare float64 `toml:"hot_account_share" json:"hot_account_share,omitempty"`
+	HotAccount      int     `toml:"hot_account" json:"hot_account,omitempty"`
 	// SupplyInterval, if not 0, is the period of one issue and one redemption on each shard.
 	SupplyInterval Duration `toml:"supply_interval" json:"supply_interval,omitzero"`
 	// PartyShards, if not empty, drops the generated transfers whose sender and recipient are both on other shards.
@@ -118,6 +126,13 @@ type Load struct {
 	// SenderShards, if not empty, drops the generated transfers whose senders are on other shards.
 	SenderShards []int  `toml:"sender_shards" json:"sender_shards,omitempty"`
 	Trace        string `toml:"trace" json:"trace,omitempty"` // Relative to the scenario file.
+}
+
+// HotRegion makes Shard send Share of the generated transfers, from At until the next one. A Share of 0 restores the usual skew.
+type HotRegion struct {
+	At    Duration `toml:"at" json:"at"`
+	Shard int      `toml:"shard" json:"shard"`
+	Share float64  `toml:"share" json:"share"`
 }
 
 // Wake is a group of wallets that catch up and read their balance at the same time.

@@ -31,6 +31,10 @@ func checkLiveness(h *history.History, queues []queue, verdict *Verdict) {
 		if h.IsWellFormed(index) {
 			checkResultExists(h, index, verdict)
 		}
+		if outcome := &h.Outcomes[index]; h.IsFundedForward(index) && h.IsValid(index) &&
+			verdict.fails(outcome.Result != record.ResultRefused && outcome.Result != record.ResultRejected) {
+			verdict.addViolation("row %d forwards a verified credit, and was %s", index, outcome.Result)
+		}
 	}
 	for wait := range listWaits(h) {
 		linkDelay, lossAllowance := computeLinkDelay(h, wait.rowIndex)

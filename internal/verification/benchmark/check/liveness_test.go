@@ -11,6 +11,7 @@ import (
 	"github.com/nalora/nalora/internal/verification/benchmark/check"
 	"github.com/nalora/nalora/internal/verification/benchmark/history"
 	ideal "github.com/nalora/nalora/internal/verification/benchmark/history/historytest"
+	"github.com/nalora/nalora/internal/verification/benchmark/workload"
 )
 
 // setDebitTime makes the client verify the debit of a same-shard row at micros.
@@ -98,5 +99,19 @@ func TestValidatorWithALostVoteLogIsOnlineOnlyBesideAThirdWithCompleteLogs(t *te
 		deleteBlocks(h, 1, ideal.StallEnd, 25*ideal.Second)
 		h.Analyze()
 		require.Equal(t, test.isOnline, !check.CheckPromises(h)[check.Liveness].Held, test.validators)
+	}
+}
+
+// Account 3 has received 50 and 70 when it forwards the latter.
+func TestForwardOfAVerifiedCreditMustNotLackFunds(t *testing.T) {
+	for amount, isHeld := range map[uint64]bool{68: false, 69: true} {
+		h := ideal.New(t)
+		row, outcome := &h.Rows[ideal.RowAfterRecovery], &h.Outcomes[ideal.RowAfterRecovery]
+		row.Kind, row.Amount, *outcome = workload.KindForward, amount, h.Outcomes[ideal.RowBadSignature]
+		outcome.Reason = h.Outcomes[ideal.RowOverdraft].Reason
+		h.Analyze()
+		verdict := check.CheckPromises(h)[check.Liveness]
+		require.Equal(t, isHeld, verdict.Held, amount)
+		require.Equal(t, !isHeld, slices.Contains(verdict.Examples, "row 9 forwards a verified credit, and was refused"))
 	}
 }

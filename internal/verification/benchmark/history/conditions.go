@@ -118,8 +118,17 @@ func (h *History) describeGateways(shard *Shard, condition *Condition, isDownloa
 	for _, index := range h.Scenario.ListLoadGateways(shard.Index) {
 		gateway := benchmark.Process{Role: benchmark.RoleGateway, Shard: shard.Index, Index: index}
 		condition.IsIsolated = len(h.listActiveFaults(gateway, offset, benchmark.FaultIsolate)) > 0
-		faults := h.listActiveFaults(gateway, offset, benchmark.FaultKill, benchmark.FaultPause, benchmark.FaultPartition,
-			benchmark.FaultDropInbound, benchmark.FaultDelay, benchmark.FaultFalsify)
+		faults := h.listActiveFaults(
+			gateway,
+			offset,
+			benchmark.FaultKill,
+			benchmark.FaultPause,
+			benchmark.FaultUpgrade,
+			benchmark.FaultPartition,
+			benchmark.FaultDropInbound,
+			benchmark.FaultDelay,
+			benchmark.FaultFalsify,
+		)
 		if len(faults) == 0 && shard.isRunning(gateway, condition.BeginMicros) && !isDownloading(gateway) {
 			condition.HealthyGatewayCount++
 		} else {

@@ -46,11 +46,14 @@ type History struct {
 	// NonceGroups lists the row indexes of each nonce that several rows share.
 	NonceGroups [][]int
 	roles       []rowRole
+	fundingRows map[int]int
+	isOverspent map[uint32]bool
 }
 
 // Analyze derives Shards, NonceGroups and each row's role from the observations.
 func (h *History) Analyze() {
 	h.groupNonces()
+	h.findFundingRows()
 	for _, load := range h.Loads {
 		load.sumPauses()
 	}

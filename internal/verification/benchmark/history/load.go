@@ -60,9 +60,6 @@ func (h *History) CanHaveExecuted(index int) bool {
 	return h.Outcomes[index].Result == record.ResultUnknown && h.Outcomes[index].SendLagMicros != record.Never
 }
 
-// GetScheduledMicros returns the time from which the latency of the row at index counts.
-func (h *History) GetScheduledMicros(index int) int64 { return h.Rows[index].OffsetMicros }
-
 // GetSentMicros returns when the observed row at index was submitted to the SDK.
 func (h *History) GetSentMicros(index int) int64 {
 	return h.GetScheduledMicros(index) + h.Outcomes[index].SendLagMicros

@@ -107,7 +107,7 @@ func (h *History) findSide(process benchmark.Process, micros int64) (side string
 		if !fault.IsActive(time.Duration(micros)*time.Microsecond) || !fault.Targets(process) {
 			continue
 		}
-		stopsProcess := fault.Type == benchmark.FaultKill || fault.Type == benchmark.FaultPause
+		stopsProcess := fault.Type == benchmark.FaultKill || fault.Type == benchmark.FaultPause || fault.Type == benchmark.FaultUpgrade
 		if fault.Type == benchmark.FaultDropInbound || (stopsProcess && fault.External) {
 			return "", false
 		}

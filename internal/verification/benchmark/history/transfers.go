@@ -87,5 +87,5 @@ func (h *History) IsValid(index int) bool {
 	outcome := &h.Outcomes[index]
 	lacksFunds := outcome.Reason == int64(protocol.ReasonInsufficientFunds) ||
 		(outcome.Result != record.ResultSettled && h.Rows[index].Kind == workload.KindOverdraft)
-	return h.roles[index] == roleDistinct && h.IsWellFormed(index) && !lacksFunds
+	return h.roles[index] == roleDistinct && h.IsWellFormed(index) && (!lacksFunds || h.IsFundedForward(index))
 }

@@ -57,7 +57,7 @@ func (r *runner) startNodes(ctx context.Context) error {
 	for _, node := range r.nodes {
 		if node.shouldRun(-1) {
 			group.Go(func() error {
-				if err := node.start(); err != nil {
+				if err := node.start(-1); err != nil {
 					return err
 				}
 				return r.supervisor.WaitUntilReady(ctx, []*devnet.Node{node.node})

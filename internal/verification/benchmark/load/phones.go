@@ -57,7 +57,7 @@ func (p *phoneGroup) countOpen(change int64) {
 
 // runPhone sends the row at index through a new client, and closes that client after the last result or when ctx ends.
 func (g *Generator) runPhone(ctx context.Context, index int) {
-	defer g.countFinished()
+	defer g.finishRow(index)
 	g.phones.countOpen(1)
 	defer g.phones.countOpen(-1)
 	row, outcome := &g.share.Rows[index], &g.record.Outcomes[index]

@@ -2,10 +2,14 @@ package report
 
 import (
 	"slices"
+	"time"
 
 	"github.com/nalora/nalora/internal/verification/benchmark"
 	"github.com/nalora/nalora/internal/verification/benchmark/history"
 )
+
+// upgradeObservation extends the period of an upgrade, whose nodes return at once, over their restart.
+const upgradeObservation = 3 * time.Second
 
 // Fault describes the effect of one [[fault]] table.
 type Fault struct {
@@ -23,6 +27,9 @@ func buildFaults(h *history.History) []Fault {
 		interval := newInterval(fault.At.Duration, fault.ComputeEnd())
 		if fault.Type == benchmark.FaultReplace {
 			interval.EndMicros = getLoadPeriod(h).EndMicros
+		}
+		if fault.Type == benchmark.FaultUpgrade {
+			interval.EndMicros += upgradeObservation.Microseconds()
 		}
 		isOwn := func(source, destination int) bool {
 			return slices.Contains(fault.Shards, source) || slices.Contains(fault.Shards, destination)

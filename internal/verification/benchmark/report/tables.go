@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -61,6 +62,7 @@ func describeFault(fault *benchmark.Fault) string {
 	text := string(fault.Type) + map[benchmark.FaultType]string{
 		benchmark.FaultKill:      ", restart with " + string(fault.Disk) + " disk",
 		benchmark.FaultThrottle:  " to " + formatPercent(Number(fault.CPUShare)),
+		benchmark.FaultUpgrade:   " to " + cmp.Or(fault.Program, "this program"),
 		benchmark.FaultDelay:     " of " + fault.Delay.String(),
 		benchmark.FaultFalsify:   ": " + joinValues(fault.Modes),
 		benchmark.FaultByzantine: ": " + string(fault.Behavior),

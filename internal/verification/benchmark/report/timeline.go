@@ -32,8 +32,8 @@ func buildTimeline(h *history.History) []TimelinePoint {
 			continue
 		}
 		outcome := &h.Outcomes[index]
-		getPoint(h.Rows[index].OffsetMicros).ScheduledPerSecond++
-		getPoint(h.Rows[index].OffsetMicros+stepMicros).Pending++
+		getPoint(h.GetScheduledMicros(index)).ScheduledPerSecond++
+		getPoint(h.GetScheduledMicros(index)+stepMicros).Pending++
 		if outcome.DebitedMicros != record.Never {
 			getPoint(outcome.DebitedMicros+stepMicros).HandoffBacklog++
 		}

@@ -25,7 +25,8 @@ func (p *Partition) ListAuditedAccounts() (accounts []uint32) {
 	return accounts
 }
 
-// findBusiestAccounts counts the rows of a trace. Generated wallets are equally busy, so there it returns the first firms.
+// findBusiestAccounts counts the rows of a trace. Generated wallets are equally busy, so there it returns the first firms
+// and the hot account.
 func (s *Schedule) findBusiestAccounts() (busiest AccountSet) {
 	rowCounts := map[uint32]int{}
 	for index := range s.trace {
@@ -41,6 +42,9 @@ func (s *Schedule) findBusiestAccounts() (busiest AccountSet) {
 	}
 	for firm := range uint32(min(s.scenario.Network.Firms, busiestAccountCount)) {
 		busiest.Add(firm)
+	}
+	if s.scenario.Load.HotAccountShare > 0 {
+		busiest.Add(uint32(s.scenario.Load.HotAccount))
 	}
 	return busiest
 }

@@ -25,6 +25,7 @@ const (
 	streamKeys          = math.MaxUint64
 	streamNewAccounts   = math.MaxUint64 - 1
 	streamBalanceSample = math.MaxUint64 - 3
+	streamRetries       = math.MaxUint64 - 4
 	streamPhones        = math.MaxUint64 - 2
 )
 
@@ -90,33 +91,81 @@ func matchesFilter(filter []int, shards ...int) bool {
 	return len(filter) == 0 || slices.ContainsFunc(shards, func(shard int) bool { return slices.Contains(filter, shard) })
 }
 
+// drawParties returns a sender and a recipient.
+func (p *population) drawParties(load *benchmark.Load) (sender, recipient uint32) {
+	sender = p.drawAccount(load.FirmShare)
+	shard, shardCount := p.network.GetShard(sender), p.network.Shards
+	if shardCount > 1 && p.Float64() < load.CrossShardShare {
+		shard = (shard + 1 + p.IntN(shardCount-1)) % shardCount
+	}
+	if recipient = p.drawWallet(shard, sender); p.Float64() >= load.FirmSenderShare {
+		return recipient, sender
+	}
+	return sender, recipient
+}
+
+// drawSkewedParties is drawParties with the sender on the shard of region with the probability of its share. It draws again until that
+// holds, which keeps the mix of firms, wallets and routes. A shard that cannot send, such as one without a firm, ends at the bound.
+func (p *population) drawSkewedParties(load *benchmark.Load, region benchmark.HotRegion) (sender, recipient uint32) {
+	const maxDrawsPerShard = 64
+	if region.Share == 0 {
+		return p.drawParties(load)
+	}
+	isHot := p.Float64() < region.Share
+	for range maxDrawsPerShard * p.network.Shards {
+		if sender, recipient = p.drawParties(load); (p.network.GetShard(sender) == region.Shard) == isHot {
+			break
+		}
+	}
+	return sender, recipient
+}
+
 // generateRows yields rows without nonces, which assignKeys adds.
 func generateRows(s *benchmark.Scenario) iter.Seq[Row] {
 	return func(yield func(Row) bool) {
 		network, load, random := &s.Network, &s.Load, newPopulation(s, streamRows)
 		newAccountRandom, newAccountCounts := newPopulation(s, streamNewAccounts), make([]int, network.Shards)
 		maxAmount := min(maxGeneratedAmount, max(1, network.WalletBalance/balanceToAmountRatio))
+		region, laterRegions := benchmark.HotRegion{}, load.HotRegions
 		for offset := range random.listArrivals(load.Rate, s.Duration.Duration) {
-			sender := random.drawAccount(load.FirmShare)
-			shard := network.GetShard(sender)
-			if network.Shards > 1 && random.Float64() < load.CrossShardShare {
-				shard = (shard + 1 + random.IntN(network.Shards-1)) % network.Shards
+			for len(laterRegions) > 0 && laterRegions[0].At.Microseconds() <= offset {
+				region, laterRegions = laterRegions[0], laterRegions[1:]
 			}
-			recipient := random.drawWallet(shard, sender)
-			if random.Float64() >= load.FirmSenderShare {
-				sender, recipient = recipient, sender
+			sender, recipient := random.drawSkewedParties(load, region)
+			paysHotAccount := load.HotAccountShare > 0 && random.Float64() < load.HotAccountShare && sender != uint32(load.HotAccount)
+			if paysHotAccount {
+				recipient = uint32(load.HotAccount)
 			}
-			senderShard, recipientShard := network.GetShard(sender), network.GetShard(recipient)
-			if !matchesFilter(load.SenderShards, senderShard) || !matchesFilter(load.PartyShards, senderShard, recipientShard) {
+			senderShard, shard := network.GetShard(sender), network.GetShard(recipient)
+			if !matchesFilter(load.SenderShards, senderShard) || !matchesFilter(load.PartyShards, senderShard, shard) {
 				continue
 			}
-			if newAccountRandom.Float64() < load.NewAccountShare {
-				shard = recipientShard
+			if !paysHotAccount && newAccountRandom.Float64()*(1-load.HotAccountShare) < load.NewAccountShare {
 				recipient = uint32((countAccountsBelow(network, shard, network.Accounts)+newAccountCounts[shard])*network.Shards + shard)
 				newAccountCounts[shard]++
 			}
 			if !yield(Row{OffsetMicros: offset, Sender: sender, Recipient: recipient, Amount: 1 + random.Uint64N(maxAmount)}) {
 				return
+			}
+		}
+	}
+}
+
+// addRetries follows each of rows by repeats of any of the newest retryWindow, so that load.retry_share of all are repeats.
+func addRetries(s *benchmark.Scenario, rows iter.Seq[Row]) iter.Seq[Row] {
+	const retryWindow = 1 << 18
+	return func(yield func(Row) bool) {
+		random, newest, count := newPopulation(s, streamRetries), make([]Row, retryWindow), 0
+		for row := range rows {
+			newest[count%retryWindow], count = row, count+1
+			if !yield(row) {
+				return
+			}
+			for random.Float64() < s.Load.RetryShare {
+				retry := newest[random.IntN(min(count, retryWindow))]
+				if retry.OffsetMicros, retry.Kind = row.OffsetMicros, KindRetry; !yield(retry) {
+					return
+				}
 			}
 		}
 	}

@@ -52,6 +52,9 @@ type census struct {
 }
 
 func (s *Schedule) getCell(account uint32) int {
+	if leader, isGrouped := s.groupLeaders[account]; isGrouped {
+		account = leader
+	}
 	network := &s.scenario.Network
 	firstCell, position := network.GetShard(account)*cellsPerShard, int(account/uint32(network.Shards))
 	if int(account) < network.Firms && position < firmCells {

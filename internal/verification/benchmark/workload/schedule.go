@@ -24,9 +24,10 @@ const (
 	KindRetry             // The bytes of the sender's previous validly signed transfer.
 	KindConflict          // A different transfer under the nonce of the sender's previous validly signed one.
 	KindBadSignature      // A transfer with a fresh nonce and an invalid signature.
+	KindForward           // A transfer that is held until the newest earlier one to its sender has its result.
 )
 
-var kindNames = []string{"transfer", "overdraft", "retry", "conflict", "bad_signature"}
+var kindNames = []string{"transfer", "overdraft", "retry", "conflict", "bad_signature", "forward"}
 
 func (k Kind) String() string { return kindNames[k] }
 
@@ -79,6 +80,8 @@ type Read struct {
 type Schedule struct {
 	scenario *benchmark.Scenario
 	trace    []Row
+	// groupLeaders maps each account of a chain of forwards to one of them, whose load process acts for all.
+	groupLeaders map[uint32]uint32
 }
 
 // NewSchedule reads the scenario's trace, if it has one.
@@ -89,6 +92,7 @@ func NewSchedule(s *benchmark.Scenario) (*Schedule, error) {
 	}
 	var err error
 	schedule.trace, err = readTraceFile(s.Load.Trace, s.Network.Accounts)
+	schedule.groupLeaders = groupForwarders(schedule.trace)
 	return schedule, err
 }
 
@@ -106,6 +110,9 @@ func (s *Schedule) listRowsForSenders(isSelected func(sender uint32) bool) iter.
 	}
 	if isSelected != nil && (s.scenario.Load.Trace == "" || s.scenario.Load.KeyedShare > 0) {
 		rows = assignKeys(s.scenario, rows, isSelected)
+	}
+	if s.scenario.Load.RetryShare > 0 {
+		rows = addRetries(s.scenario, rows)
 	}
 	if s.scenario.Load.PhoneShare > 0 {
 		rows = assignPhones(s.scenario, rows)

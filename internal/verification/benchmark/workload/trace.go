@@ -70,15 +70,16 @@ func parseRow(cells []string, accountCount int) (row Row, err error) {
 		}
 		return value
 	}
+	maxAccount := uint64(accountCount + benchmark.MaxRows - 1) // The indexes from accountCount on are new accounts.
 	kind := slices.Index(kindNames, strings.ToLower(cells[columnKind]))
 	if kind < 0 {
 		return row, fmt.Errorf("kind: expected one of %v, got %.40q", kindNames, cells[columnKind])
 	}
 	row.Kind = Kind(kind)
 	row.OffsetMicros = int64(parseCell(columnOffset, uint64(benchmark.MaxDuration.Microseconds())))
-	row.Sender = uint32(parseCell(columnSender, uint64(accountCount-1)))
+	row.Sender = uint32(parseCell(columnSender, maxAccount))
 	if row.Kind != KindRetry { // A retry repeats the recipient and amount of an earlier row.
-		row.Recipient = uint32(parseCell(columnRecipient, uint64(accountCount-1)))
+		row.Recipient = uint32(parseCell(columnRecipient, maxAccount))
 		row.Amount = parseCell(columnAmount, math.MaxUint64)
 	}
 	return row, err
@@ -116,6 +117,17 @@ func assignNonces(parsed []traceRow) ([]Row, error) {
 			sender.previous = row
 		}
 		senders[row.Sender], rows[index] = sender, row
+	}
+	fundingRows := FindFundingRows(rows)
+	for index := range rows {
+		if fundingRows[index] < 0 {
+			return nil, fmt.Errorf(
+				"line %d: kind %s, but no earlier transfer pays sender %d",
+				parsed[index].line,
+				KindForward,
+				rows[index].Sender,
+			)
+		}
 	}
 	return rows, nil
 }

@@ -2,6 +2,9 @@ package workload_test
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -131,13 +134,14 @@ func TestTraceKindsAreSignedAsSpecified(t *testing.T) {
 
 func TestTraceErrorsNameTheLine(t *testing.T) {
 	for text, expectedText := range map[string]string{
-		"":                                   "no header",
-		traceHeader + "0,1,2,5,gift":         "line 2: kind",
-		traceHeader + "\n0,10,2,5,transfer":  "line 3: sender: expected an integer from 0 to 9",
-		traceHeader + "0,1,2,5.5,transfer":   "line 2: amount",
-		traceHeader + "-1,1,2,5,transfer":    "line 2: offset_us",
-		traceHeader + "0,1,2,1,000,transfer": "line 2",
-		traceHeader + "0,1,2,5,retry":        "line 2: kind retry, but sender 1 has no earlier",
+		"":                           "no header",
+		traceHeader + "0,1,2,5,gift": "line 2: kind",
+		traceHeader + "\n0,200000010,2,5,transfer":        "line 3: sender: expected an integer from 0 to 200000009",
+		traceHeader + "0,1,2,5,transfer\n1,3,2,5,forward": "line 3: kind forward, but no earlier transfer pays sender 3",
+		traceHeader + "0,1,2,5.5,transfer":                "line 2: amount",
+		traceHeader + "-1,1,2,5,transfer":                 "line 2: offset_us",
+		traceHeader + "0,1,2,1,000,transfer":              "line 2",
+		traceHeader + "0,1,2,5,retry":                     "line 2: kind retry, but sender 1 has no earlier",
 	} {
 		_, err := workload.ReadTrace(strings.NewReader(text), 10)
 		assert.ErrorContains(t, err, expectedText)
@@ -149,7 +153,7 @@ func FuzzReadTrace(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		rows, _ := workload.ReadTrace(strings.NewReader(text), 10)
 		for _, row := range rows {
-			assert.True(t, row.Nonce > 0 && row.Sender < 10 && row.Recipient < 10, "%+v", row)
+			assert.True(t, row.Nonce > 0 && max(row.Sender, row.Recipient) < 10+benchmark.MaxRows, "%+v", row)
 		}
 	})
 }
@@ -239,4 +243,63 @@ func TestAccountSetRanksItsAccounts(t *testing.T) {
 	for rank, account := range accounts {
 		assert.Equal(t, rank, getRank(account))
 	}
+}
+
+func TestHotRegionMovesAndHotAccountReceivesItsShare(t *testing.T) {
+	s, schedule := newSchedule(t, "load.hot_account=777", "load.hot_account_share=0.15", "load.new_account_share=0.1",
+		`load.hot_region=[{shard=1, share=0.6}, {at="10s", shard=3, share=0.05}, {at="20s"}]`)
+	var sentCounts [3][4]float64
+	var rowCount, hotCount, newCount float64
+	for row := range schedule.ListRows() {
+		sentCounts[row.OffsetMicros/10e6][s.Network.GetShard(row.Sender)]++
+		if rowCount++; row.Recipient == 777 {
+			hotCount++
+		} else if int(row.Recipient) >= s.Network.Accounts {
+			newCount++
+		}
+	}
+	periodCount := rowCount / 3
+	assert.InDeltaSlice(t, []float64{0.6, 0.05, 0.15, 0.1},
+		[]float64{sentCounts[0][1] / periodCount, sentCounts[1][3] / periodCount, hotCount / rowCount, newCount / rowCount}, 0.015)
+	assert.InDelta(t, 0.21, sentCounts[2][3]/periodCount, 0.03)
+}
+
+func TestRetriesRepeatEarlierTransfersAndChangeNothingElse(t *testing.T) {
+	_, baseline := newSchedule(t, "load.keyed_share=0.5")
+	_, schedule := newSchedule(t, "load.keyed_share=0.5", "load.retry_share=0.4")
+	rows, isSent := slices.Collect(schedule.ListRows()), map[workload.Row]bool{}
+	for _, row := range rows {
+		isRetry := row.Kind == workload.KindRetry
+		row.OffsetMicros, row.Kind = 0, workload.KindTransfer
+		require.Equal(t, isRetry, isSent[row])
+		isSent[row] = true
+	}
+	assert.InDelta(t, 0.6, float64(len(isSent))/float64(len(rows)), 0.01)
+	assert.True(
+		t,
+		slices.Equal(slices.Collect(baseline.ListRows()), slices.DeleteFunc(rows, func(row workload.Row) bool { return row.IsRepeat() })),
+	)
+}
+
+func TestEachForwardSharesTheProcessOfItsFundingRow(t *testing.T) {
+	text, random, paid := traceHeader+"0,0,1,5,transfer\n", rand.New(rand.NewPCG(1, 2)), []int{1}
+	for offset := range 2000 {
+		sender, kind := random.IntN(5000), "transfer"
+		if random.IntN(3) == 0 {
+			sender, kind = paid[random.IntN(len(paid))], "forward"
+		}
+		paid = append(paid, random.IntN(5000))
+		text += fmt.Sprintf("%d,%d,%d,5,%s\n", offset, sender, paid[len(paid)-1], kind)
+	}
+	path := filepath.Join(t.TempDir(), "trace.csv")
+	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+	_, schedule := newSchedule(t, "load.trace="+path)
+	rows, partition := slices.Collect(schedule.ListRows()), schedule.NewPartition(4)
+	fundingRows := workload.FindFundingRows(rows)
+	require.Greater(t, len(fundingRows), 500)
+	for forward, funding := range fundingRows {
+		require.Equal(t, rows[forward].Sender, rows[funding].Recipient)
+		require.Equal(t, partition.GetOwner(rows[forward].Sender), partition.GetOwner(rows[funding].Sender))
+	}
+	assert.InEpsilon(t, 500, len(partition.BuildShare(3).Rows), 0.2)
 }
