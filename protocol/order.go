@@ -83,18 +83,35 @@ func (o *Order) Approve(key *PrivateKey) {
 // VerifyApprovals checks that the quorum of account has approved o. An account without a quorum can only change its keys
 // by an order, which needs the one key that could sign KindSetAccountKeys. Errors wrap ErrInvalidSignature.
 func (o *Order) VerifyApprovals(account *Account) error {
+	approvers, err := o.selectApprovers(account)
+	if err != nil {
+		return err
+	}
+	return approvers.VerifyApprovals(o.Approvals, &o.OrderContent)
+}
+
+// CheckApprovers is VerifyApprovals for a caller that verifies the results of AppendApprovalItems itself.
+func (o *Order) CheckApprovers(account *Account) error {
+	approvers, err := o.selectApprovers(account)
+	if err != nil {
+		return err
+	}
+	return approvers.checkApprovers(o.Approvals)
+}
+
+func (o *Order) selectApprovers(account *Account) (Union, error) {
 	approvers := Union{Threshold: 1}
 	switch {
 	case account.Controls.HasQuorum():
 		approvers = account.Controls.Quorum
 	case !o.AffectsOnlyKeys():
-		return fmt.Errorf("%w: an order of kind %s needs an account with a quorum", ErrInvalidSignature, o.Kind)
+		return approvers, fmt.Errorf("%w: an order of kind %s needs an account with a quorum", ErrInvalidSignature, o.Kind)
 	case account.RecoveryKey != PublicKey{}:
 		approvers.Keys = []PublicKey{account.RecoveryKey}
 	case len(o.Approvals) > 0 && account.HasKey(o.Approvals[0].Key):
 		approvers.Keys = []PublicKey{o.Approvals[0].Key}
 	}
-	return approvers.VerifyApprovals(o.Approvals, &o.OrderContent)
+	return approvers, nil
 }
 
 // NewOrderOperation submits an approved order. Any account of its shard can send it.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/nalora/nalora/protocol/codec"
+	"github.com/nalora/nalora/protocol/signature"
 )
 
 var tagResolution = codec.Tag{Domain: "UR", Version: 1}
@@ -147,18 +148,40 @@ func (r *Resolution) VerifyApprovals(union *Union) error {
 // VerifyApprovals checks that at least u.Threshold distinct keys of u approved content, and that every
 // approval is valid. Errors wrap ErrInvalidSignature.
 func (u *Union) VerifyApprovals(approvals []Approval, content codec.Value) error {
+	if err := u.checkApprovers(approvals); err != nil {
+		return err
+	}
+	if invalidIndexes := signature.FindInvalid(AppendApprovalItems(nil, approvals, content)); len(invalidIndexes) > 0 {
+		return newApprovalError(&approvals[invalidIndexes[0]])
+	}
+	return nil
+}
+
+// checkApprovers is VerifyApprovals for approvals whose signatures are valid.
+func (u *Union) checkApprovers(approvals []Approval) error {
 	if uint64(len(approvals)) < u.Threshold {
 		return fmt.Errorf("%w: it has %d approvals, the union's threshold is %d", ErrInvalidSignature, len(approvals), u.Threshold)
 	}
-	message := codec.Encode(content)
 	unusedKeys := slices.Clone(u.Keys)
-	for _, approval := range approvals {
-		index := slices.Index(unusedKeys, approval.Key)
-		if index < 0 || !approval.Key.Verify(message, &approval.Signature) {
-			return fmt.Errorf("%w: approval by %s is repeated, not by an authorized key, or for other content", ErrInvalidSignature,
-				approval.Key)
+	for position := range approvals {
+		index := slices.Index(unusedKeys, approvals[position].Key)
+		if index < 0 {
+			return newApprovalError(&approvals[position])
 		}
 		unusedKeys = slices.Delete(unusedKeys, index, index+1)
 	}
 	return nil
+}
+
+func newApprovalError(approval *Approval) error {
+	return fmt.Errorf("%w: approval by %s is repeated, not by an authorized key, or for other content", ErrInvalidSignature, approval.Key)
+}
+
+// AppendApprovalItems appends the signature check of each of approvals for content to items.
+func AppendApprovalItems(items []signature.Item, approvals []Approval, content codec.Value) []signature.Item {
+	message := codec.Encode(content)
+	for index := range approvals {
+		items = append(items, approvals[index].Key.NewBatchItem(message, &approvals[index].Signature))
+	}
+	return items
 }

@@ -16,6 +16,8 @@ import (
 const (
 	// warmUpTransferCount fills the recent keys, so that the measured blocks forget as many keys as they add.
 	warmUpTransferCount = 1_100_000
+	// blockInterval lets the keys of the warm-up exceed their lifetime. One hour of such blocks is valid.
+	blockInterval = 200 * time.Millisecond
 	// evictionBytes exceeds the level 3 cache of one core.
 	evictionBytes = 64 << 20
 )
@@ -34,6 +36,9 @@ func BenchmarkExecute(b *testing.B) {
 		{"small_blocks", false, workloadOptions{accountCount: 187_500, blockSize: 100, crossShardShare: 1.0 / 3}},
 		{"one_sender", false, workloadOptions{accountCount: 187_500, blockSize: 8000, crossShardShare: 0.9, senderCount: 1}},
 		{"many_accounts", false, workloadOptions{accountCount: 1_875_000, blockSize: 8000, crossShardShare: 1.0 / 3}},
+		{"national", false, workloadOptions{accountCount: 12_500_000, blockSize: 8000}},
+		{"uniform", false, workloadOptions{accountCount: 187_500, blockSize: 8000, isUniform: true}},
+		{"uniform_national", false, workloadOptions{accountCount: 12_500_000, blockSize: 8000, isUniform: true}},
 		{"dense_nonces", false, workloadOptions{accountCount: 187_500, blockSize: 1000, senderCount: 2000, nonceStride: 1}},
 		{"sparse_nonces", false, workloadOptions{accountCount: 187_500, blockSize: 1000, senderCount: 2000, nonceStride: 1024}},
 	} {
@@ -45,7 +50,7 @@ func BenchmarkExecute(b *testing.B) {
 				state.OmitReceipts()
 			}
 			for range warmUpTransferCount / w.blockSize {
-				executeBody(b, state, w.makeBody(b))
+				executeBodyAfter(b, state, w.makeBody(b), blockInterval)
 			}
 			measureBlocks(b, w, state)
 		})
@@ -64,7 +69,7 @@ func measureBlocks(b *testing.B, w *workload, state *ledger.State) {
 		}
 		runtime.ReadMemStats(&before)
 		start := time.Now()
-		executeBody(b, state, body)
+		executeBodyAfter(b, state, body, blockInterval)
 		durations = append(durations, time.Since(start))
 		runtime.ReadMemStats(&after)
 		allocatedBytes += after.TotalAlloc - before.TotalAlloc
@@ -76,7 +81,11 @@ func measureBlocks(b *testing.B, w *workload, state *ledger.State) {
 }
 
 func executeBody(t require.TestingT, state *ledger.State, body *protocol.Body) {
-	result, err := state.Execute(state.Head().Header.Time+1, body)
+	executeBodyAfter(t, state, body, time.Microsecond)
+}
+
+func executeBodyAfter(t require.TestingT, state *ledger.State, body *protocol.Body, interval time.Duration) {
+	result, err := state.Execute(state.Head().Header.Time.Add(interval), body)
 	require.NoError(t, err)
 	require.Zero(t, len(result.Skipped)+len(result.SkippedSlices))
 	state.Commit()

@@ -248,3 +248,33 @@ func TestSnapshotChunksHoldTheLargestQuorums(t *testing.T) {
 	restored, _ := restoreSnapshot(t, chain.Network.Genesis, chain.State.Snapshot()).GetAccount(chain.GetAccount(2047).Address)
 	require.Equal(t, settings.Quorum, restored.Controls.Quorum)
 }
+
+func TestForgedApprovalRejectsOnlyItsOwnOrderOfABlock(t *testing.T) {
+	f := newFirmFixture(t)
+	f.State.SetCoreCount(3)
+	var transactions []*protocol.Transaction
+	var expected []protocol.RejectionReason
+	nonce := f.newOrder(protocol.Operation{}).Nonce
+	for index := range 200 {
+		order := f.newOrder(protocol.Operation{Kind: protocol.KindTransfer, Amount: 1})
+		order.Nonce = nonce
+		for _, key := range f.Network.UnionKeys[:2] {
+			order.Approve(key)
+		}
+		if index%37 == 27 {
+			order.Approvals[index%2].Signature[5] ^= 1
+			expected = append(expected, protocol.ReasonNotApproved)
+		} else {
+			nonce++
+			expected = append(expected, protocol.ReasonNone)
+		}
+		transactions = append(transactions, f.SignOperation(f.submitter, protocol.NewOrderOperation(order)))
+	}
+	var reasons []protocol.RejectionReason
+	for _, receipt := range f.AppendTransactions(transactions...).Receipts {
+		if receipt.Operation == protocol.KindOrder {
+			reasons = append(reasons, receipt.Reason)
+		}
+	}
+	require.Equal(t, expected, reasons)
+}

@@ -30,6 +30,7 @@ type workloadOptions struct {
 	// nonceStride, if not 0, is the distance between a sender's nonces, and no transfer has a payment key.
 	nonceStride    uint64
 	recentKeyCount uint64
+	isUniform      bool // No transfer has a firm.
 	version        protocol.FormatVersion
 }
 
@@ -107,7 +108,7 @@ func (w *workload) makeTransfers(shard protocol.ShardID, count int, crossShardSh
 	transactions, blockPoints := make([]*protocol.Transaction, count), map[int]uint64{}
 	for position := range transactions {
 		sides := [2]int{w.random.IntN(len(w.keys)), w.random.IntN(len(w.keys))}
-		if w.random.Float64() < 0.6 {
+		if w.random.Float64() < 0.6 && !w.isUniform {
 			sides[w.random.IntN(2)] = w.drawFirm()
 		}
 		if w.senderCount > 0 {

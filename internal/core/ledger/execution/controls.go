@@ -52,7 +52,7 @@ func (e *execution) setKeys(index uint32, content *protocol.TransactionContent) 
 }
 
 // checkOrder verifies the approvals first, so that no other reason tells a stranger anything about the account.
-func (e *execution) checkOrder(order *protocol.Order) protocol.RejectionReason {
+func (e *execution) checkOrder(order *protocol.Order, transactionID protocol.Hash) protocol.RejectionReason {
 	account := e.accounts.ReadAccountKeys(order.Account)
 	var controls protocol.Controls
 	if account.Controls != nil {
@@ -61,7 +61,7 @@ func (e *execution) checkOrder(order *protocol.Order) protocol.RejectionReason {
 	// The key of a frozen account is presumed stolen. Only a quorum or a recovery key can replace it.
 	canReplaceKeys := controls.HasQuorum() || account.RecoveryKey != protocol.PublicKey{}
 	switch {
-	case order.VerifyApprovals(&account) != nil:
+	case !e.isApproved(order, transactionID, &account):
 		return protocol.ReasonNotApproved
 	case order.Nonce != controls.OrderCount+1:
 		return protocol.ReasonOrderNonce
@@ -75,10 +75,10 @@ func (e *execution) checkOrder(order *protocol.Order) protocol.RejectionReason {
 
 // applyOrder executes the payload of KindOrder as a transaction of its account that pays no fee. Unless it returns
 // protocol.ReasonNone it changes nothing: an account that does not exist has no quorum, and its orders cannot fail after checkOrder.
-func (e *execution) applyOrder(payload []byte) protocol.RejectionReason {
+func (e *execution) applyOrder(submission *protocol.Transaction) protocol.RejectionReason {
 	var order protocol.Order
-	_ = codec.Decode(payload, &order) // Validate has decoded the same bytes.
-	if reason := e.checkOrder(&order); reason != protocol.ReasonNone {
+	_ = codec.Decode(submission.Payload, &order) // Validate has decoded the same bytes.
+	if reason := e.checkOrder(&order, submission.ID); reason != protocol.ReasonNone {
 		return reason
 	}
 	index := e.accounts.FindOrCreateAccount(&order.Account)

@@ -11,23 +11,33 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
+// minParallelCount is the number of transactions and credits below which other cores gain less than it costs to wake them.
+const minParallelCount = 512
+
 // execution builds one block.
 type execution struct {
 	*Executor
-	rules     *protocol.Rules
-	staking   *staking.Transition
-	parent    *Version
-	version   *Version
-	result    *Result
-	coreCount int // The number of cores that hash the block.
+	rules   *protocol.Rules
+	staking *staking.Transition
+	parent  *Version
+	version *Version
+	result  *Result
+	// coreCount is the number of cores that hash the block, and maxCoreCount that of all cores.
+	coreCount, maxCoreCount int
 
-	roundItemCount   int // The transactions and credits of the current round.
-	fees             uint64
-	stakingCount     int
-	voidedRangeCount int
+	roundItemCount     int // The transactions and credits of the current round.
+	fees               uint64
+	stakingCount       int
+	voidedRangeCount   int
+	examinedOrderCount int
 }
 
-func (x *Executor) newExecution(parent *Version, blockTime protocol.Timestamp, candidates *protocol.Body, coreCount int) *execution {
+func (x *Executor) newExecution(parent *Version, blockTime protocol.Timestamp, candidates *protocol.Body, maxCoreCount int) *execution {
+	coreCount := maxCoreCount
+	if len(candidates.Transactions)+CountCredits(candidates) < minParallelCount {
+		coreCount = 1
+	}
+	clear(x.hasValidSignatures)
 	rules := candidates.Version.GetRules()
 	version := &Version{
 		Header: protocol.Header{
@@ -50,6 +60,7 @@ func (x *Executor) newExecution(parent *Version, blockTime protocol.Timestamp, c
 	x.transactionIDs = x.transactionIDs[:0]
 	return &execution{
 		Executor: x, staking: parent.newTransition(rules), rules: rules, parent: parent, version: version, coreCount: coreCount,
+		maxCoreCount: maxCoreCount,
 		result: &Result{
 			Version: version,
 			Block: &protocol.Block{Body: protocol.Body{

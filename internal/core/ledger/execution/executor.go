@@ -25,11 +25,13 @@ type Executor struct {
 	// transactionIDs holds the concatenated IDs of the executed transactions, so that no later pass reads the transactions.
 	transactionIDs []byte
 	effects        []effect // Of the executing transaction.
+	// hasValidSignatures holds, by transaction ID, the results of verifyOrders in the executing block.
+	hasValidSignatures map[protocol.Hash]bool
 }
 
 // NewExecutor returns the executor of table and keys. Each of its methods takes the Version that these hold.
 func NewExecutor(genesis *protocol.Genesis, table *accounts.Table, keys *recentkeys.Index) *Executor {
-	return &Executor{genesis: genesis, accounts: table, recentKeys: keys}
+	return &Executor{genesis: genesis, accounts: table, recentKeys: keys, hasValidSignatures: map[protocol.Hash]bool{}}
 }
 
 // OmitReceipts leaves Result.Receipts and Result.ReceiptTree nil from now on.

@@ -41,9 +41,14 @@ func (e *execution) executeRound(candidates []*protocol.Transaction, candidateCo
 			_, err := checker.authorizeTransaction(candidates[position])
 			return err == nil
 		})
+	hasVerifiedOrders := false
 	for position, transaction := range candidates {
 		if position%prefetch.BatchSize == 0 {
 			e.prefetchTransactions(candidates, position)
+		}
+		if transaction.Kind == protocol.KindOrder && !hasVerifiedOrders {
+			e.verifyOrders(candidates[position:], &checker)
+			hasVerifiedOrders = true
 		}
 		senderIndex, err := checker.authorizeTransaction(transaction)
 		if err == nil && e.exceedsBlockLimit(senderIndex, transaction) {
@@ -145,7 +150,7 @@ func (e *execution) applyOperation(
 	case protocol.KindResolution, protocol.KindRedeem:
 		return e.applyResolution(senderIndex, transaction, debit)
 	case protocol.KindOrder:
-		return e.applyOrder(transaction.Payload)
+		return e.applyOrder(transaction)
 	default:
 		return e.staking.ApplyTransaction(&transaction.TransactionContent)
 	}
