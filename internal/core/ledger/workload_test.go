@@ -51,6 +51,7 @@ func newWorkload(options workloadOptions) *workload {
 		workloadOptions: options,
 		network:         ledgertest.NewNetwork(ledgertest.Options{Stakes: []uint64{1}, Fee: 1}), random: rand.New(rand.NewPCG(1, 2)),
 	}
+	balance := uint64(min(1e12, 1e18/w.accountCount))
 	for index := range w.accountCount {
 		w.keys = append(w.keys, sha256.Sum256(fmt.Append(nil, index)))
 	}
@@ -58,12 +59,12 @@ func newWorkload(options workloadOptions) *workload {
 		allocations := make(protocol.Allocations, w.accountCount)
 		initial := &w.network.Genesis.Shards[shard]
 		for index, key := range w.keys {
-			allocations[index] = protocol.Allocation{Address: protocol.NewAddress(shard, key), Balance: 1e12}
+			allocations[index] = protocol.Allocation{Address: protocol.NewAddress(shard, key), Balance: balance}
 		}
 		w.network.Allocations[shard] = allocations
 		w.nonces[shard], w.keyCounts[shard] = make([]uint64, w.accountCount), make([]uint64, w.accountCount)
 		initial.AllocationsHash = protocol.HashValue(&allocations)
-		initial.Supply = 1 + uint64(w.accountCount)*1e12
+		initial.Supply = 1 + uint64(w.accountCount)*balance
 	}
 	w.network.Genesis.RecentKeys = options.recentKeyCount
 	w.network.ID = w.network.Genesis.ComputeNetworkID()
