@@ -38,6 +38,18 @@ func (c *Chain) GetDeferredTip() *protocol.CertifiedHeader {
 	return nil
 }
 
+// CountDeferredBytes returns about the size of the blocks up to GetDeferredTip.
+func (c *Chain) CountDeferredBytes() uint64 {
+	if len(c.deferred.headers) == 0 {
+		return 0
+	}
+	first, last := c.pending[c.deferred.headers[0].Certificate.Vote.HeaderHash], c.pending[c.GetDeferredTip().Certificate.Vote.HeaderHash]
+	return last.position - min(first.position, last.position)
+}
+
+// GetCoreCount returns Config.CoreCount, or 1.
+func (c *Chain) GetCoreCount() int { return max(1, c.config.CoreCount) }
+
 // IsExecutingDeferred reports whether the running commit is that of a deferred finalization.
 func (c *Chain) IsExecutingDeferred() bool { return c.deferred.isRunning }
 
@@ -106,7 +118,7 @@ func (c *Chain) selectStep() *protocol.CertifiedHeader {
 	first := c.pending[selected.Certificate.Vote.HeaderHash]
 	for _, next := range c.deferred.headers[1:] {
 		last := c.pending[next.Certificate.Vote.HeaderHash]
-		if first == nil || last == nil || selected.Header.IsClosing() || last.position-first.position >= deferredStepBytes ||
+		if selected.Header.IsClosing() || last.position-first.position >= deferredStepBytes ||
 			next.Header.Height-first.header.Height >= deferredStepBlocks {
 			break
 		}
@@ -141,9 +153,10 @@ func (c *Chain) advanceDeferred(now time.Time) {
 			pending.block = cmp.Or(pending.block, blocks[index])
 		}
 		err := c.finalizeNow(now, &step.Certificate)
-		if q.isRunning = false; errors.Is(err, store.ErrBufferFull) {
+		if q.isRunning = false; err != nil {
 			q.nextAt = now.Add(retryInterval)
-		} else if err != nil {
+		}
+		if err != nil && !errors.Is(err, store.ErrBufferFull) {
 			c.config.Logger.Warn("cannot execute the stored blocks; sync will fetch them", "height", step.Header.Height, "error", err)
 			q.headers = nil
 		}

@@ -136,7 +136,7 @@ func (s *Syncer) getLagLimit(now time.Time) uint64 {
 func (s *Syncer) handleBlocks(received *response) error {
 	d, now, from, header := &s.download, received.receivedAt, received.source, received.Envelope
 	if header.Kind == KindData {
-		return s.enqueueRuns(now, &queuedRun{done: func(doneAt time.Time, run *queuedRun, err error) {
+		return s.enqueueRuns(now, &queuedRun{sourceHeight: header.Height, done: func(doneAt time.Time, run *queuedRun, err error) {
 			if err == nil && !run.isApplied && header.RequestID == d.requestID && s.getNextHeight() <= d.firstHeight {
 				err = errNoProgress
 			}
@@ -177,7 +177,10 @@ func (s *Syncer) finishBlocks(now time.Time, source peer.ID, response Envelope, 
 	d, f := &s.download, &s.follower
 	if response.Height <= s.getFinalHeight() {
 		d.state = downloadIdle
-		f.hasReachedTip = f.hasReachedTip || !response.IsLagging
+		if !response.IsLagging {
+			f.downloadedTipEnd = response.Height + 1
+			f.hasReachedTip = f.hasReachedTip || response.Height <= s.getHeight()
+		}
 		if f.isEnabled && isApplied && slices.Contains(s.config.ListSources(), source) {
 			s.setFeedSource(source) // It has delivered what the feed had not.
 		}

@@ -11,10 +11,13 @@ import (
 
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/chain/blockstore"
+	"github.com/nalora/nalora/internal/core/chain/chaintest"
+	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/core/mempool"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/internal/core/peer/peertest"
 	"github.com/nalora/nalora/internal/core/retry"
+	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
@@ -342,4 +345,30 @@ func TestBackfillFallsBackToFormerSources(t *testing.T) {
 	c.runUntil(time.Minute, joiner.IsHistoryComplete)
 	require.False(t, successor.IsHistoryComplete())
 	joiner.RequireHistory()
+}
+
+func TestDownloadRunsABoundedDistanceAheadOfTheExecution(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	for range 30 {
+		chaintest.AppendTransfers(c.reference, 0, 6000)
+		c.appendBlocks(0)
+	}
+	member := c.addNode(Config{})
+	member.CatchUp(c.now, c.sources[0].id)
+	var commitCount, overlapCount int
+	member.OnCommit(func(time.Time, []*ledger.Result, *protocol.CertifiedHeader) {
+		if commitCount++; member.getNextHeight() > member.GetHeight()+1 {
+			overlapCount++
+		}
+		require.Less(t, member.CountDeferredBytes(), uint64(maxAheadBytes+maxExtendedResponseBytes))
+		require.Equal(t, member.GetHeight() == c.getTipHeight(), member.HasReachedTip())
+	})
+	member.areJobsPaused = true
+	c.runUntil(10*time.Second, func() bool {
+		member.Executor.RunNext(c.now)
+		member.tickAt = c.now
+		return member.GetHeight() == c.getTipHeight()
+	})
+	require.Greater(t, overlapCount, commitCount/2)
+	member.RequireHistory()
 }

@@ -18,6 +18,10 @@ const (
 	maxQueuedBytes = 2 * peer.MaxPayloadBytes
 )
 
+// maxAheadBytes bounds the downloaded blocks that wait for their execution, until a validator has reached the tip. After that it may
+// have to vote for blocks that it has only stored.
+const maxAheadBytes = 16 << 20
+
 // importer verifies received runs off the loop and applies them on it, one at a time and in order. While it applies
 // one, it verifies the next.
 type importer struct {
@@ -25,6 +29,7 @@ type importer struct {
 	queuedBytes int
 	// provedHeight is the highest imported block that is proved final but has no certificate of its own.
 	provedHeight uint64
+	isBlocked    bool // The first of queue waits for canImport.
 }
 
 type queuedRun struct {
@@ -32,6 +37,7 @@ type queuedRun struct {
 	bytes        int
 	earlierErr   error            // Of another run in the same message.
 	isAtTip      bool             // Its source pushed it as the newest blocks of the shard.
+	sourceHeight uint64           // That its source has claimed in a response to a request, or 0.
 	isApplied    bool             // It extended the chain.
 	verification *runVerification // Nil until it has started.
 	// done receives an error only if the run is invalid or cannot be stored.
@@ -69,8 +75,19 @@ func (s *Syncer) getFinalHeight() uint64 {
 // canImport reports whether the chain has the committee of the next block, and room for a response.
 func (s *Syncer) canImport() bool {
 	tip := s.chain.GetDeferredTip()
-	return tip == nil || (tip.Header.Epoch == s.chain.GetCommitted().Committee.Document.Epoch && !tip.Header.IsClosing() &&
-		tip.Header.Height-s.getHeight() < chain.MaxStoredBlocks/2)
+	if tip == nil {
+		return true
+	}
+	isFarAhead := s.chain.CountDeferredBytes() >= maxAheadBytes && (s.config.HasUnverified == nil || !s.follower.hasReachedTip)
+	return !isFarAhead && tip.Header.Height-s.getHeight() < chain.MaxStoredBlocks/2 &&
+		tip.Header.Epoch == s.chain.GetCommitted().Committee.Document.Epoch && !tip.Header.IsClosing()
+}
+
+// resumeImport continues with a run that has waited for the execution of earlier ones.
+func (s *Syncer) resumeImport(now time.Time) {
+	if s.importer.isBlocked {
+		s.verifyRun(now, s.importer.queue[0])
+	}
 }
 
 func (s *Syncer) getNextHeight() uint64 { return max(s.getFinalHeight(), s.importer.provedHeight) + 1 }
@@ -97,7 +114,7 @@ func (s *Syncer) enqueueRuns(now time.Time, last *queuedRun, body []byte) error 
 	}
 	wasIdle := len(i.queue) == 0
 	for _, run := range runs[:len(runs)-1] {
-		i.queue = append(i.queue, &queuedRun{Run: run, done: func(_ time.Time, earlier *queuedRun, err error) {
+		i.queue = append(i.queue, &queuedRun{Run: run, sourceHeight: last.sourceHeight, done: func(_ time.Time, earlier *queuedRun, err error) {
 			last.isApplied = last.isApplied || earlier.isApplied
 			last.earlierErr = cmp.Or(last.earlierErr, err)
 		}})
@@ -123,7 +140,10 @@ func (s *Syncer) finishRun(now time.Time, err error) {
 
 // verifyRun skips a run that does not advance the chain.
 func (s *Syncer) verifyRun(now time.Time, run *queuedRun) {
-	if !s.isAdvancedBy(run) || !s.canImport() {
+	if s.importer.isBlocked = !s.canImport(); s.importer.isBlocked {
+		return
+	}
+	if !s.isAdvancedBy(run) {
 		s.finishRun(now, nil)
 		return
 	}
@@ -174,6 +194,10 @@ func (s *Syncer) applyRun(now time.Time, run *queuedRun, blocks []*protocol.Bloc
 	if run.Last.Ancestor != nil {
 		s.importer.provedHeight = run.getLastHeight()
 		return nil
+	}
+	// The next response then arrives and is verified during the execution. After a closing block it needs the resulting committee.
+	if run.sourceHeight > run.getLastHeight() && !run.Last.Certified.Header.IsClosing() {
+		return s.chain.DeferFinalization(now, &run.Last.Certified.Certificate)
 	}
 	return s.chain.Finalize(now, &run.Last.Certified.Certificate)
 }

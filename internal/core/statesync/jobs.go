@@ -18,7 +18,9 @@ const (
 	// servedBytesPerSecond bounds the share of the core, the disk and the link that all requesters take together.
 	// computeServedRate adapts it to the load. Half of the burst admits a snapshot.
 	servedBytesPerSecond = 24 << 20
-	servedBurstBytes     = 64 << 20
+	// Each core beyond the first adds coreBytesPerSecond, which takes about a quarter of it for a snapshot.
+	coreBytesPerSecond = 64 << 20
+	servedBurstBytes   = 64 << 20
 	// A validator serves at least a share of the chain's growth, which is between these.
 	minGrowthShare, maxGrowthShare = 0.5, 1.5
 	// duplicateCount allows for the sources that serve the same request while all of them wait for their budgets.
@@ -100,9 +102,10 @@ func computeServedRate(growthRate float64, isVoting bool, sourceCount int) rate.
 }
 
 // adaptBudget sets the budget's rate from the chain's growth, once per statusInterval.
-func (q *jobQueue) adaptBudget(now time.Time, isVoting bool, listSources func() []peer.ID) {
+func (q *jobQueue) adaptBudget(now time.Time, isVoting bool, coreCount int, listSources func() []peer.ID) {
 	if elapsed := now.Sub(q.adaptedAt); elapsed >= statusInterval {
-		q.budget.SetLimitAt(now, computeServedRate(float64(q.grownBytes)/elapsed.Seconds(), isVoting, len(listSources())))
+		servedRate := computeServedRate(float64(q.grownBytes)/elapsed.Seconds(), isVoting, len(listSources()))
+		q.budget.SetLimitAt(now, servedRate+rate.Limit((coreCount-1)*coreBytesPerSecond))
 		q.grownBytes, q.adaptedAt = 0, now
 	}
 }
@@ -163,7 +166,7 @@ func (s *Syncer) enqueueJob(now time.Time, added *job) {
 // startJobs returns when the budget admits the next job, or zero if none waits for it.
 func (s *Syncer) startJobs(now time.Time) time.Time {
 	q := &s.server.jobQueue
-	q.adaptBudget(now, !s.follower.isEnabled, s.config.ListSources)
+	q.adaptBudget(now, !s.follower.isEnabled, s.chain.GetCoreCount(), s.config.ListSources)
 	for started := q.selectJob(now); started != nil; started = q.selectJob(now) {
 		// A requester leaves as much of the budget as it has used, so that one with less usage does not wait at all.
 		reserve := min(q.getUsage(now, started.requester), servedBurstBytes/2)

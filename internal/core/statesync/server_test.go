@@ -146,10 +146,10 @@ func TestBudgetFollowsTheGrowthOfTheChain(t *testing.T) {
 		queue.adaptedAt = c.now
 		c.appendBlocks(10)
 		grownBytes := 10 * 3 * len(c.reference.Results[1].Block.Body.Transactions[0].Bytes())
-		queue.adaptBudget(queue.adaptedAt.Add(time.Second), isVoting, c.sources[0].config.ListSources)
+		queue.adaptBudget(queue.adaptedAt.Add(time.Second), isVoting, 1, c.sources[0].config.ListSources)
 		expectedChange := []int{grownBytes, -2 * grownBytes}[index]
 		require.InEpsilon(t, expectedChange, float64(queue.budget.Limit())-servedBytesPerSecond, 0.05)
 	}
-	queue.adaptBudget(queue.adaptedAt.Add(time.Second), true, c.sources[0].config.ListSources)
+	queue.adaptBudget(queue.adaptedAt.Add(time.Second), true, 1, c.sources[0].config.ListSources)
 	require.EqualValues(t, servedBytesPerSecond, queue.budget.Limit(), "a stalled shard serves at the full rate")
 }
