@@ -2,7 +2,9 @@ package protocol
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"unsafe"
 
 	"github.com/nalora/nalora/protocol/codec"
 	"github.com/nalora/nalora/protocol/signature"
@@ -35,6 +37,34 @@ const (
 type PackedTransactions struct {
 	Transactions []*Transaction   // At most 65,536.
 	Hints        []signature.Hint // One per transaction. Nil is encoded as zeros.
+	// Storage, if not nil, receives what is decoded. That overwrites the transactions which it has received before.
+	Storage *TransactionStorage
+}
+
+// TransactionStorage is reusable memory for decoded transactions. The zero value is empty.
+type TransactionStorage struct {
+	records   []Transaction
+	pointers  []*Transaction
+	hints     []signature.Hint
+	encodings []byte
+}
+
+// CountBytes returns the size of s.
+func (s *TransactionStorage) CountBytes() int {
+	return cap(s.records)*int(unsafe.Sizeof(Transaction{})+unsafe.Sizeof(&Transaction{})+signature.HintBytes) + cap(s.encodings)
+}
+
+// resizeSlice returns length elements with unspecified values.
+func resizeSlice[Element any](previous []Element, length int) []Element {
+	if length > cap(previous) {
+		return make([]Element, length, max(length, cap(previous)+cap(previous)/2))
+	}
+	return previous[:length]
+}
+
+func (s *TransactionStorage) resize(count, byteCount int) {
+	s.records, s.pointers = resizeSlice(s.records, count), resizeSlice(s.pointers, count)
+	s.hints, s.encodings = resizeSlice(s.hints, count), resizeSlice(s.encodings, byteCount)
 }
 
 // CountEncodedBytes returns the sum of the lengths of the transactions' encodings.
@@ -57,8 +87,11 @@ func (p *PackedTransactions) CodeWithLimit(c *codec.Codec, limit int) {
 	case count > len(input)/len(Signature{}) || byteCount > uint64(len(input)+count*amountOffset):
 		c.Failf("%d bytes cannot hold %d transactions of %d bytes", len(input), count, byteCount)
 	case c.Err() == nil:
-		decoder := unpacker{input: input, output: make([]byte, byteCount)}
-		if index := decoder.unpackAll(p, count); index < count {
+		storage := cmp.Or(p.Storage, new(TransactionStorage))
+		storage.resize(count, int(byteCount))
+		p.Transactions, p.Hints = storage.pointers, storage.hints
+		decoder := unpacker{input: input, output: storage.encodings}
+		if index := decoder.unpackAll(p, storage.records); index < count {
 			c.Failf("packed transaction %d of %d is malformed", index, count)
 		} else if len(decoder.output) > 0 {
 			c.Failf("transactions have %d bytes, expected %d", int(byteCount)-len(decoder.output), byteCount)
@@ -121,11 +154,11 @@ type unpacker struct {
 	isMalformed   bool
 }
 
-// unpackAll sets p to count transactions. It returns count, or the index of a malformed one.
-func (u *unpacker) unpackAll(p *PackedTransactions, count int) int {
-	*p = PackedTransactions{Transactions: make([]*Transaction, count), Hints: make([]signature.Hint, count)}
+// unpackAll decodes into records, and points p to them. It returns their number, or the index of a malformed one.
+func (u *unpacker) unpackAll(p *PackedTransactions, records []Transaction) int {
+	count := len(records)
 	for first := 0; first < count; first += hashBatchSize {
-		batch := make([]Transaction, min(hashBatchSize, count-first))
+		batch := records[first:min(first+hashBatchSize, count)]
 		for offset := range batch {
 			if p.Transactions[first+offset] = &batch[offset]; !u.unpackTransaction(p, first+offset) {
 				return first + offset

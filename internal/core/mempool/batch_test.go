@@ -61,7 +61,7 @@ func TestLimitAppliesToTheUnpackedSize(t *testing.T) {
 func FuzzBatch(f *testing.F) {
 	f.Add(codec.Encode(&Batch{Salt: 1, Transactions: []*protocol.Transaction{signTransfer(1), signTransfer(2)}}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		if batch, err := decodeBatch(payload); err == nil {
+		if batch, err := decodeBatch(payload, nil); err == nil {
 			require.LessOrEqual(t, len(codec.Encode(batch)), batch.ComputeSize())
 			fetched := codectest.CloneValue(batch)
 			require.Equal(t, batch.ComputeID(), fetched.ComputeID())

@@ -1,11 +1,14 @@
 package mempool
 
 import (
+	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -44,7 +47,7 @@ func reportTransferTime(b *testing.B, transactionCount int) {
 
 func BenchmarkEncodeBatch(b *testing.B) {
 	payload := encodeRealisticBatch(rand.New(rand.NewPCG(1, 1)))
-	batch, err := decodeBatch(payload)
+	batch, err := decodeBatch(payload, nil)
 	require.NoError(b, err)
 	for b.Loop() {
 		payload = codec.Append(payload[:0], batch)
@@ -55,7 +58,7 @@ func BenchmarkEncodeBatch(b *testing.B) {
 func BenchmarkDecodeBatch(b *testing.B) {
 	payload := encodeRealisticBatch(rand.New(rand.NewPCG(1, 1)))
 	for b.Loop() {
-		batch, err := decodeBatch(payload)
+		batch, err := decodeBatch(payload, nil)
 		require.NoError(b, err)
 		batch.ComputeID()
 	}
@@ -68,7 +71,7 @@ func BenchmarkVerifyBatches(b *testing.B) {
 	var job []*entry
 	for range 3 {
 		payload := encodeRealisticBatch(random)
-		batch, err := decodeBatch(payload)
+		batch, err := decodeBatch(payload, nil)
 		require.NoError(b, err)
 		job = append(job, &entry{transactions: batch.Transactions, hints: batch.Hints})
 	}
@@ -76,4 +79,28 @@ func BenchmarkVerifyBatches(b *testing.B) {
 		require.Empty(b, findInvalidSignatures(job))
 	}
 	reportTransferTime(b, len(job)*benchmarkBatchTransactions)
+}
+
+// BenchmarkPassThroughPool admits and consumes batches behind a backlog of 50,000 transfers, without their signature checks.
+func BenchmarkPassThroughPool(b *testing.B) {
+	batch, err := decodeBatch(encodeRealisticBatch(rand.New(rand.NewPCG(1, 1))), nil)
+	require.NoError(b, err)
+	for _, shouldRecycle := range []bool{false, true} {
+		b.Run(fmt.Sprintf("recycle=%t", shouldRecycle), func(b *testing.B) {
+			f, payload := newFixture(), codec.Encode(batch)
+			b.ReportAllocs()
+			for salt := uint64(0); b.Loop(); salt++ {
+				binary.BigEndian.PutUint64(payload[4:], salt)
+				require.NoError(b, f.Add(startTime, peer.ID{1}, payload))
+				if queued := f.sources[0].entries; len(queued) == 60 {
+					queued[0].state = stateValid
+					if f.Consume(startTime, []protocol.Hash{queued[0].id}); shouldRecycle {
+						f.RecycleBatches(nil)
+					}
+					f.recycler.retired = nil
+				}
+			}
+			reportTransferTime(b, benchmarkBatchTransactions)
+		})
+	}
 }

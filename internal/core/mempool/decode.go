@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -19,6 +18,9 @@ const (
 	maxDecodingBatches = 8
 )
 
+// payloadPool holds the copies that startDecoding makes.
+var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
+
 // decodingBatch is a gateway's batch that has arrived and is not admitted yet.
 type decodingBatch struct {
 	// getEntry decodes the batch once. The loop can call it early, and then does that work or waits for it.
@@ -26,11 +28,11 @@ type decodingBatch struct {
 	isDecoded bool
 }
 
-func decodeBatch(payload []byte) (*Batch, error) {
+func decodeBatch(payload []byte, storage *protocol.TransactionStorage) (*Batch, error) {
 	if len(payload) > MaxBatchBytes {
 		return nil, fmt.Errorf("%w: it has %d bytes, the limit is %d", ErrInvalidBatch, len(payload), MaxBatchBytes)
 	}
-	batch := new(Batch)
+	batch := &Batch{storage: storage}
 	if err := codec.Decode(payload, batch); err != nil {
 		return nil, err
 	}
@@ -47,14 +49,17 @@ func decodeBatch(payload []byte) (*Batch, error) {
 }
 
 // decodeEntry reads no state, so it can run off the event loop.
-func decodeEntry(payload []byte) (*entry, error) {
-	batch, err := decodeBatch(payload)
+func decodeEntry(payload []byte, storage *protocol.TransactionStorage) (*entry, error) {
+	batch, err := decodeBatch(payload, storage)
 	if err != nil {
 		return nil, err
 	}
+	if slices.ContainsFunc(batch.Transactions, func(decoded *protocol.Transaction) bool { return decoded.Kind != protocol.KindTransfer }) {
+		storage = nil // The state can keep a part of an operation's payload.
+	}
 	return &entry{
 		id: batch.ComputeID(), salt: batch.Salt, transactions: batch.Transactions, hints: batch.Hints, size: batch.ComputeSize(),
-		isInline: batch.IsInline,
+		isInline: batch.IsInline, storage: storage,
 	}, nil
 }
 
@@ -68,8 +73,12 @@ func (p *Pool) startDecoding(now time.Time, queue *source, payload []byte) {
 	if len(queue.decoding) == maxDecodingBatches {
 		p.admitOldestDecoding(now, queue)
 	}
-	payload = bytes.Clone(payload)
-	started := &decodingBatch{getEntry: sync.OnceValues(func() (*entry, error) { return decodeEntry(payload) })}
+	copied, storage := payloadPool.Get().(*[]byte), p.recycler.takeStorage(len(payload))
+	*copied = append((*copied)[:0], payload...)
+	started := &decodingBatch{getEntry: sync.OnceValues(func() (*entry, error) {
+		defer payloadPool.Put(copied)
+		return decodeEntry(*copied, storage)
+	})}
 	queue.decoding = append(queue.decoding, started)
 	p.config.Executor.Go(func() { _, _ = started.getEntry() }, func(now time.Time) {
 		started.isDecoded = true

@@ -68,3 +68,15 @@ func (f *fetcher) findServedBlock(hash protocol.Hash, request *FetchMessage) *pr
 	}
 	return f.chain.GetPendingBlock(hash)
 }
+
+// recycleBatches frees the memory of the batches that earlier finalizations have consumed, unless a block that is still in use has them.
+func (r *Replica) recycleBatches(committed []*ledger.Result) {
+	held := slices.Collect(r.chain.ListResidentBlocks)
+	for _, result := range committed {
+		held = append(held, result.Block)
+	}
+	for _, kept := range slices.Concat(r.fetcher.recentBlocks, r.fetcher.orphans) {
+		held = append(held, kept.block)
+	}
+	r.pool.RecycleBatches(held)
+}
