@@ -112,12 +112,13 @@ func (s *Syncer) enqueueRuns(now time.Time, last *queuedRun, body []byte) error 
 		last.done(now, last, nil)
 		return nil
 	}
+	finishEarlier := func(_ time.Time, earlier *queuedRun, err error) {
+		last.isApplied = last.isApplied || earlier.isApplied
+		last.earlierErr = cmp.Or(last.earlierErr, err)
+	}
 	wasIdle := len(i.queue) == 0
 	for _, run := range runs[:len(runs)-1] {
-		i.queue = append(i.queue, &queuedRun{Run: run, sourceHeight: last.sourceHeight, done: func(_ time.Time, earlier *queuedRun, err error) {
-			last.isApplied = last.isApplied || earlier.isApplied
-			last.earlierErr = cmp.Or(last.earlierErr, err)
-		}})
+		i.queue = append(i.queue, &queuedRun{Run: run, sourceHeight: last.sourceHeight, done: finishEarlier})
 	}
 	i.queue = append(i.queue, last)
 	i.queuedBytes += last.bytes

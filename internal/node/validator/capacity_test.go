@@ -1,0 +1,278 @@
+//go:build unix
+
+package validator
+
+import (
+	"context"
+	"encoding/binary"
+	"flag"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nalora/nalora/internal/cli/operator/provision"
+	"github.com/nalora/nalora/internal/core/chain"
+	"github.com/nalora/nalora/internal/core/discovery"
+	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
+	"github.com/nalora/nalora/internal/core/mempool"
+	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/core/replica"
+	"github.com/nalora/nalora/internal/node/eventloop"
+	"github.com/nalora/nalora/internal/node/keys"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
+	"github.com/nalora/nalora/protocol/signature"
+)
+
+var (
+	capacityMembers   = flag.Int("capacity-members", 1, "validators of BenchmarkCapacity, which share the process's cores equally")
+	capacityTransfers = flag.Int("capacity-transfers", 1_000_000, "transfers of each run of BenchmarkCapacity")
+	capacityRoundTrip = flag.Duration("capacity-round-trip", 0, "round trip between the validators of BenchmarkCapacity")
+)
+
+const (
+	capacityAccounts, capacityFirms, capacityGateways = 187_500, 75, 3
+	capacityBatchTransfers                            = 1024
+)
+
+// capacityLoad is the signed batches of each gateway. A sender has one gateway.
+type capacityLoad struct {
+	network  *ledgertest.Network
+	payloads [capacityGateways][][]byte
+	gateways map[protocol.Hash]int // By batch ID.
+}
+
+// getCapacityLoad returns the traffic of scenarios/realistic-shard.toml, without new accounts.
+var getCapacityLoad = sync.OnceValue(func() *capacityLoad {
+	network := ledgertest.NewNetwork(ledgertest.Options{
+		ShardCount: 1, Stakes: slices.Repeat([]uint64{10}, *capacityMembers), AccountCount: capacityAccounts, Balance: 1e11, Fee: 1,
+		Time: protocol.NewTimestamp(time.Now()),
+	})
+	accounts, random := make([]ledgertest.Account, capacityAccounts), rand.New(rand.NewPCG(1, 1))
+	for index := range accounts {
+		accounts[index] = network.GetAccount(0, index)
+	}
+	drawAccount := func() int {
+		if random.Float64() < 0.3 {
+			return 1 + random.IntN(1+random.IntN(capacityFirms))
+		}
+		return 1 + random.IntN(capacityAccounts-1)
+	}
+	nonces, keyCounts := make([]uint64, capacityAccounts), make([]uint64, capacityAccounts)
+	load, contents := &capacityLoad{network: network, gateways: map[protocol.Hash]int{}}, [capacityGateways][]protocol.TransactionContent{}
+	for index := range *capacityTransfers {
+		sender := drawAccount()
+		content := protocol.TransactionContent{
+			Network: network.ID, Sender: accounts[sender].Address, Key: accounts[sender].Key.PublicKey(),
+			Recipient: accounts[drawAccount()].Address, ValidUntil: network.Genesis.Time.Add(time.Hour), Payload: make([]byte, 16),
+			Amount: 1 + random.Uint64N(100_000), HasMaxFee: true, MaxFee: 1,
+		}
+		if index%2 == 0 {
+			nonces[sender]++
+			content.Nonce = nonces[sender]
+		} else {
+			binary.BigEndian.PutUint64(content.PaymentKey[:], random.Uint64())
+			content.KeyPoint = keyCounts[sender]
+			keyCounts[sender]++
+		}
+		contents[sender%capacityGateways] = append(contents[sender%capacityGateways], content)
+	}
+	var signers sync.WaitGroup
+	var mutex sync.Mutex
+	for gateway := range contents {
+		chunks := slices.Collect(slices.Chunk(contents[gateway], capacityBatchTransfers))
+		load.payloads[gateway] = make([][]byte, len(chunks))
+		for index, chunk := range chunks {
+			signers.Go(func() {
+				batch := signBatch(network, chunk)
+				load.payloads[gateway][index] = slices.Clone(codec.Encode(batch))
+				mutex.Lock()
+				defer mutex.Unlock()
+				load.gateways[batch.ComputeID()] = gateway
+			})
+		}
+	}
+	signers.Wait()
+	return load
+})
+
+func signBatch(network *ledgertest.Network, contents []protocol.TransactionContent) *mempool.Batch {
+	batch, items := &mempool.Batch{Hints: make([]signature.Hint, len(contents))}, make([]signature.Item, len(contents))
+	for index, content := range contents {
+		batch.Transactions = append(batch.Transactions, content.Sign(network.FindKey(content.Key)))
+		items[index] = batch.Transactions[index].NewBatchItem()
+		items[index].Hint = &batch.Hints[index]
+	}
+	signature.FillHints(items)
+	return batch
+}
+
+// capacityMember is a validator whose connections are channels. It implements peer.Network and peer.Instances.
+type capacityMember struct {
+	id      peer.ID
+	loop    *eventloop.Loop
+	replica *replica.Replica
+	links   map[peer.ID]chan delayedMessage
+	// windows has an element for each batch of a gateway that this member holds.
+	windows [capacityGateways]chan struct{}
+}
+
+type delayedMessage struct {
+	dueAt   time.Time
+	topic   peer.Topic
+	payload []byte
+}
+
+func (m *capacityMember) Send(to peer.ID, topic peer.Topic, payload []byte) {
+	select {
+	case m.links[to] <- delayedMessage{time.Now().Add(*capacityRoundTrip / 2), topic, payload}:
+	default:
+	}
+}
+
+func (*capacityMember) GetInstanceID() peer.InstanceID                    { return 1 }
+func (*capacityMember) IsInstanceConnected(peer.ID, peer.InstanceID) bool { return true }
+
+func getGatewayID(gateway int) peer.ID { return peer.ID{1, byte(gateway)} }
+
+func openCapacityMember(b *testing.B, network *ledgertest.Network, index int) *capacityMember {
+	directory, nodeKey, logger := b.TempDir(), network.GetNodeKey(0, index), slog.New(slog.DiscardHandler)
+	signerDirectory, random := filepath.Join(directory, "signer"), rand.New(rand.NewPCG(1, uint64(index)))
+	require.NoError(b, provision.CreateValidatorSigner(vfs.Default, signerDirectory, nodeKey, network.GetConsensusKey(0, index)))
+	signer, err := keys.LoadSigner(vfs.Default, signerDirectory)
+	require.NoError(b, err)
+	m := &capacityMember{
+		id: nodeKey.PublicKey(), loop: eventloop.New(logger, prometheus.NewRegistry()), links: map[peer.ID]chan delayedMessage{},
+	}
+	var gatewayIDs []peer.ID
+	for gateway := range m.windows {
+		m.windows[gateway] = make(chan struct{}, mempool.MaxGatewayTransactions/capacityBatchTransfers)
+		gatewayIDs = append(gatewayIDs, getGatewayID(gateway))
+	}
+	coreCount := max(1, runtime.GOMAXPROCS(0) / *capacityMembers)
+	m.replica, err = replica.Open(time.Now(), replica.Config{
+		Chain: chain.Config{
+			FS: vfs.Default, Directory: directory, Genesis: network.Genesis, Executor: m.loop, Logger: logger, CoreCount: coreCount,
+			LoadAllocations: func() (protocol.AllocationReader, error) { return network.Allocations[0], nil }, ShouldOmitReceipts: true,
+		},
+		Directory: discovery.Config{
+			Genesis: network.Genesis, Key: nodeKey, Address: "127.0.0.1:1", Followers: gatewayIDs, FS: vfs.Default,
+			Path: filepath.Join(directory, "directory"), Network: m, Executor: m.loop, Random: random, Logger: logger,
+		},
+		Signer: signer, SignerDirectory: signerDirectory, ReadCreationTime: readCreationTime, Network: m, Instances: m,
+		Compute: m.loop.NewWorkerPool(coreCount), ComputeWorkers: coreCount, Random: random, Logger: logger,
+	})
+	require.NoError(b, err)
+	return m
+}
+
+// startMember runs m, its links to members and its gateways until ctx ends.
+func (m *capacityMember) startMember(ctx context.Context, tasks *sync.WaitGroup, members []*capacityMember, load *capacityLoad) {
+	route := peer.Route{IsKnown: true}
+	for _, target := range members {
+		link := make(chan delayedMessage, 4096)
+		m.links[target.id] = link
+		tasks.Go(func() {
+			for {
+				select {
+				case <-ctx.Done():
+					return
+				case message := <-link:
+					time.Sleep(time.Until(message.dueAt))
+					_ = target.loop.Deliver(ctx, m.id, route, message.topic, message.payload) // It fails only with ctx.
+				}
+			}
+		})
+	}
+	m.replica.Chain().OnCommit(func(_ time.Time, results []*ledger.Result, _ *protocol.CertifiedHeader) {
+		for _, result := range results {
+			for _, id := range result.Block.Body.BatchIDs {
+				select {
+				case <-m.windows[load.gateways[id]]:
+				default: // This member has fetched the batch.
+				}
+			}
+		}
+	})
+	for gateway, payloads := range load.payloads {
+		tasks.Go(func() {
+			for _, payload := range payloads {
+				select {
+				case <-ctx.Done():
+					return
+				case m.windows[gateway] <- struct{}{}:
+					_ = m.loop.Deliver(ctx, getGatewayID(gateway), route, peer.TopicBatch, payload)
+				}
+			}
+		})
+	}
+	tasks.Go(func() { m.loop.Run(ctx, m.replica) })
+}
+
+// capacitySample is the progress of the first member.
+type capacitySample struct {
+	at                        time.Time
+	cpuTime                   time.Duration
+	transferCount, blockCount int
+}
+
+func (s capacitySample) addClocks() capacitySample {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on invalid arguments.
+	s.at, s.cpuTime = time.Now(), time.Duration(usage.Utime.Nano()+usage.Stime.Nano())
+	return s
+}
+
+// BenchmarkCapacity saturates real validators, with their signature checks, agreement and fsyncs, from gateways that cost nothing. It
+// omits TLS, feeds and other shards, and measures from a fifth of the transfers to nine tenths. Run it with -benchtime 1x.
+func BenchmarkCapacity(b *testing.B) {
+	load := getCapacityLoad()
+	var members []*capacityMember
+	for index := range *capacityMembers {
+		members = append(members, openCapacityMember(b, load.network, index))
+	}
+	ctx, stop := context.WithTimeout(b.Context(), 5*time.Minute)
+	defer stop()
+	var current, first, last capacitySample
+	var skippedCount atomic.Int64
+	members[0].replica.Chain().OnCommit(func(_ time.Time, results []*ledger.Result, _ *protocol.CertifiedHeader) {
+		for _, result := range results {
+			current.transferCount, current.blockCount = current.transferCount+len(result.Block.Body.Transactions), current.blockCount+1
+			skippedCount.Add(int64(len(result.Skipped)))
+		}
+		if first.at.IsZero() && current.transferCount >= *capacityTransfers/5 {
+			first = current.addClocks()
+		} else if last.at.IsZero() && current.transferCount >= *capacityTransfers*9/10 {
+			last = current.addClocks()
+			stop()
+		}
+	})
+	runtime.GC()
+	var tasks sync.WaitGroup
+	for _, member := range members {
+		member.startMember(ctx, &tasks, members, load)
+	}
+	tasks.Wait()
+	for _, member := range members {
+		require.NoError(b, member.replica.Close())
+	}
+	require.Zero(b, skippedCount.Load())
+	require.NotZero(b, last.transferCount, "the run has timed out")
+	transferCount := float64(last.transferCount - first.transferCount)
+	b.ReportMetric(transferCount/last.at.Sub(first.at).Seconds(), "transfers/s")
+	b.ReportMetric(float64((last.cpuTime-first.cpuTime).Microseconds())/transferCount/float64(len(members)), "cpu-us/transfer")
+	b.ReportMetric(transferCount/float64(last.blockCount-first.blockCount), "transfers/block")
+	b.ReportMetric(0, "ns/op")
+}
