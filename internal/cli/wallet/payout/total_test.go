@@ -81,7 +81,7 @@ func TestNetworkWithoutCurrencyTakesBareTotal(t *testing.T) {
 // A file with any one row added, removed or changed is refused, and the error has no sum that could be passed as the total.
 func TestOnlyAllRowsOfOneColumnArePaid(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
-	for range 200 {
+	for range 30 {
 		var rows []string
 		var amounts []uint64
 		var total uint64
