@@ -36,25 +36,31 @@ type Options struct {
 	// DialGateway, a func(ctx context.Context, gateway Gateway, address string) (net.Conn, error), replaces the TCP dialer.
 	// address is the host and port of gateway.URL.
 	DialGateway dialFunc
+	// DialDatagrams, a func of the same type, replaces the dialer of the UDP sockets with which a client sends a single payment in
+	// one round trip. A client with DialGateway and without it sends no datagrams, and neither does one with DisableDatagrams.
+	DialDatagrams    dialDatagramFunc
+	DisableDatagrams bool
 	// TLSConfig, a *tls.Config, configures https gateways, for example with a private authority's RootCAs. Nil trusts the system's.
 	TLSConfig *tlsConfig
 }
 
 // Client is a connection to one network. It is safe for concurrent use, and shares nothing with other clients.
 type Client struct {
-	network    *Network
-	verifier   *lightclient.Client
-	store      lightclient.Store
-	options    Options
-	gateways   atomic.Pointer[gatewaySet]
-	discovery  discovery
-	refusals   refusalBackoff
-	operations operationLog
-	unfinished unfinishedPayments // Of Execute.
-	capacity   *semaphore.Weighted
-	workers    sync.WaitGroup
-	ctx        context.Context // Ends with Close.
-	cancel     context.CancelCauseFunc
+	network      *Network
+	verifier     *lightclient.Client
+	store        lightclient.Store
+	options      Options
+	gateways     atomic.Pointer[gatewaySet]
+	discovery    discovery
+	tickets      *ticketBook
+	witnessCount int // As in lightclient.Config.
+	refusals     refusalBackoff
+	operations   operationLog
+	unfinished   unfinishedPayments // Of Execute.
+	capacity     *semaphore.Weighted
+	workers      sync.WaitGroup
+	ctx          context.Context // Ends with Close.
+	cancel       context.CancelCauseFunc
 
 	tariffs     []atomic.Pointer[epochTariff] // By shard.
 	tariffCalls singleflight.Group
@@ -67,12 +73,14 @@ type Client struct {
 
 // New returns a client. It reads the stored gateway list and contacts no gateway; connections open on first use.
 func New(network *Network, options Options) (*Client, error) {
+	tickets := newTicketBook(network.ID, &options)
 	if options.DialGateway == nil {
 		options.DialGateway = dialTCP
 	}
 	shardCount := len(network.Genesis.Shards)
 	c := &Client{
 		store: options.Checkpoints, options: options, unfinished: unfinishedPayments{byTerms: map[paymentTerms]*paymentProgress{}},
+		tickets: tickets, witnessCount: cmp.Or(options.Witnesses, network.Witnesses),
 		network: network, shards: make([]*shardLanes, shardCount),
 		tariffs: make([]atomic.Pointer[epochTariff], shardCount), blockTimes: make([]atomic.Int64, shardCount),
 		capacity: semaphore.NewWeighted(int64(cmp.Or(max(0, options.MaxPending), DefaultMaxPending))),
@@ -88,7 +96,7 @@ func New(network *Network, options Options) (*Client, error) {
 	config := lightclient.Config{
 		Gateways: listSources(gateways.all), Discovery: &c.discovery, IsResponding: c.discovery.isResponding,
 		Genesis: network.Genesis, Network: network.ID, Store: options.Checkpoints, Mode: options.Mode,
-		Witnesses:    cmp.Or(options.Witnesses, network.Witnesses),
+		Witnesses:    c.witnessCount,
 		MaxHeaderAge: options.MaxHeaderAge, HedgeDelay: options.HedgeDelay, QueryTimeout: options.QueryTimeout, CheckClock: c.CheckClock,
 	}
 	if c.verifier, err = lightclient.New(config); err != nil {
@@ -106,6 +114,7 @@ func (c *Client) Close() {
 	c.cancel(ErrClosed)
 	c.mutex.Unlock()
 	c.workers.Wait()
+	c.tickets.saveChanges()
 }
 
 // startWorker runs work on a goroutine that Close waits for, and reports false if the client is closed.

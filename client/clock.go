@@ -52,10 +52,14 @@ type clockOffset struct {
 // recordDate reads an HTTP date, which is rounded down to seconds, and was taken between sentAt and receivedAt.
 func (o *clockOffset) recordDate(header string, sentAt, receivedAt time.Time) {
 	if date, err := time.Parse(httpDateLayout, header); err == nil {
-		maxOffset := receivedAt.Sub(date)
-		minOffset := maxOffset - time.Second - receivedAt.Sub(sentAt)
-		o.sample.Store(&clockSample{offset: max(0, minOffset) + min(0, maxOffset), receivedAt: receivedAt})
+		o.recordTime(date, sentAt, receivedAt)
 	}
+}
+
+func (o *clockOffset) recordTime(date, sentAt, receivedAt time.Time) {
+	maxOffset := receivedAt.Sub(date)
+	minOffset := maxOffset - time.Second - receivedAt.Sub(sentAt)
+	o.sample.Store(&clockSample{offset: max(0, minOffset) + min(0, maxOffset), receivedAt: receivedAt})
 }
 
 // CheckClock returns a *ClockError if the responses so far show that the local clock is wrong. It performs no I/O.

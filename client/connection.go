@@ -43,6 +43,8 @@ type httpRequest struct {
 	body         []byte
 	// reportStage, if not nil, selects HTTP/1.1. It gets each later stage that the platform shows.
 	reportStage func(stage)
+	// closesConnection spares the gateway an idle connection that no further request will use.
+	closesConnection bool
 }
 
 // httpResponse is the response to an httpRequest. Its receiver closes body.
@@ -56,6 +58,7 @@ type httpResponse struct {
 // connection is the API client of one gateway. It implements lightclient.Provider, and verifies nothing.
 type connection struct {
 	transport
+	datagramState
 	network     protocol.NetworkID
 	discovery   *discovery
 	bit         uint64       // In transfer.refusedBy. It is unique among the current gateways of its shard.
@@ -74,7 +77,7 @@ func (c *Client) newConnection(gateway Gateway, bit uint64) *connection {
 		transport: transport{
 			clientCtx: c.ctx, gateway: gateway, dial: c.options.DialGateway, tlsConfig: c.options.TLSConfig, refusals: &c.refusals,
 		},
-		network: c.network.ID, discovery: &c.discovery, bit: bit,
+		network: c.network.ID, discovery: &c.discovery, bit: bit, datagramState: datagramState{tickets: c.tickets},
 	}
 	opened.source = lightclient.Gateway{Name: gateway.URL, Operator: gateway.Operator, Shard: gateway.Shard, Provider: opened}
 	return opened
@@ -172,6 +175,9 @@ func (n *connection) FetchChain(ctx context.Context, mode protocol.ChainMode, fi
 }
 
 func (n *connection) FetchClosingHash(ctx context.Context, shard protocol.ShardID, epoch uint64) (hash protocol.Hash, err error) {
+	if pushed := n.awaitClosingHash(ctx, shard, epoch); pushed != nil {
+		return *pushed, nil
+	}
 	data, err := n.fetchPath(ctx, protocol.ClosingHashPath(n.network, shard, epoch), protocol.FormatOpenEpoch(n.network, shard, epoch))
 	if err == nil {
 		err = codec.Decode(data, &hash)

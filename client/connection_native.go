@@ -16,6 +16,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/api/datagram"
 	"github.com/nalora/nalora/lightclient"
 )
 
@@ -48,6 +49,10 @@ func (n *connection) Do(request *http.Request) (*http.Response, error) {
 
 func (n *connection) sendThrough(roundTrip func(*http.Request) (*http.Response, error), request *http.Request) (*http.Response, error) {
 	sentAt := time.Now()
+	asksForGrant := request.Method == methodPost && n.needsGrant(sentAt)
+	if asksForGrant {
+		request.Header.Set(datagram.GrantHeader, "1")
+	}
 	response, err := roundTrip(request)
 	if err != nil {
 		return nil, unreachableError{err}
@@ -55,6 +60,11 @@ func (n *connection) sendThrough(roundTrip func(*http.Request) (*http.Response, 
 	if err := checkProxyStatus(response.StatusCode, response.Header.Get("Content-Type")); err != nil {
 		_ = response.Body.Close() // The error page is not read.
 		return nil, err
+	}
+	if asksForGrant {
+		if grant, err := datagram.ParseGrant(response.Header.Get(datagram.GrantHeader)); err == nil {
+			n.recordGrant(grant, false)
+		}
 	}
 	n.recordResponse(request.Method, request.URL.Path, response.Header.Get, sentAt)
 	return response, nil
@@ -78,6 +88,7 @@ func (n *connection) sendRequest(ctx context.Context, request httpRequest) (*htt
 	if request.reportStage != nil {
 		roundTrip = n.getSerial().RoundTrip
 	}
+	converted.Close = request.closesConnection
 	response, err := n.sendThrough(roundTrip, converted) //nolint:bodyclose // The caller closes it.
 	if err != nil {
 		return nil, err

@@ -98,6 +98,7 @@ func (c *Client) startSingle(pending *transfer) bool {
 		cancel()
 		c.removeSingle(pending)
 		c.finishTransfer(pending, result)
+		c.tickets.saveChanges()
 	})
 	return true
 }
@@ -198,7 +199,8 @@ func (s *singleTransfer) shouldProbe() bool {
 		s.isWaiting()
 }
 
-// selectShard orders the gateways of shard randomly, except that an open connection comes first and failing gateways last.
+// selectShard orders the gateways of shard randomly, except that a ticket or else an open connection comes first, and failing
+// gateways last.
 func (s *singleTransfer) selectShard(shard protocol.ShardID) {
 	s.gatewaySet = s.client.gateways.Load()
 	s.gateways = failover.OrderEndpoints(s.gatewaySet.byShard[shard])
@@ -207,6 +209,11 @@ func (s *singleTransfer) selectShard(shard protocol.ShardID) {
 	for index, gateway := range s.gateways {
 		if respondedAt := gateway.respondedAt.Load(); respondedAt > newestAt && gateway.GetHealth().GetRetryTime().IsZero() {
 			newestAt, s.nextIndex = respondedAt, index
+		}
+	}
+	for index, gateway := range slices.Backward(s.gateways) {
+		if gateway.canUseDatagrams(time.Now()) && gateway.GetHealth().GetRetryTime().IsZero() {
+			s.nextIndex = index
 		}
 	}
 }
@@ -276,7 +283,9 @@ func (s *singleTransfer) startAttempt(now time.Time) {
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	attempt := &singleAttempt{
 		owner: s, gateway: s.gateways[index], debit: s.debit, cancel: cancel, overloadCount: s.overloadCount,
+		startsWithDatagrams: s.gateways[index].canUseDatagrams(now) && !slices.ContainsFunc(s.attempts, (*singleAttempt).isUnanswered),
 	}
+	s.isExposed = s.isExposed || attempt.startsWithDatagrams // A delayed repetition can follow any refusal.
 	s.attempts, s.newest, s.retryAt = append(s.attempts, attempt), attempt, time.Time{}
 	s.scheduleHedge(now, attempt, stageConnecting)
 	s.client.workers.Go(func() { attempt.runAttempt(ctx) })
@@ -284,6 +293,7 @@ func (s *singleTransfer) startAttempt(now time.Time) {
 
 func (s *singleTransfer) handleEvent(now time.Time, event singleEvent) (result Result, isLast bool) {
 	attempt := event.attempt
+	attempt.hasDatagrams = attempt.hasDatagrams || event.hasDatagrams
 	switch {
 	case !slices.Contains(s.attempts, attempt): // It was closed.
 	case errors.Is(event.err, errReleased) && s.isCurrent(attempt):
@@ -293,7 +303,7 @@ func (s *singleTransfer) handleEvent(now time.Time, event singleEvent) (result R
 	case !event.stallExpiresAt.IsZero():
 		if s.isCurrent(attempt) && (attempt != s.watch.standby || !s.isHeld()) {
 			s.recordStallProof(now, attempt, event.stallExpiresAt)
-			s.updateWatch(attempt.gateway, event.stallHeight)
+			s.watchStall(now, attempt, event.stallProof)
 		}
 	case event.receipt == nil:
 		if s.isCurrent(attempt) {
@@ -327,11 +337,19 @@ func (s *singleTransfer) handleEvent(now time.Time, event singleEvent) (result R
 // isCurrent reports whether attempt went to the shard that is asked now.
 func (s *singleTransfer) isCurrent(attempt *singleAttempt) bool { return attempt.debit == s.debit }
 
+// isUnanswered reports whether the attempt waits for the first reply to its datagrams, which the network may block.
+func (a *singleAttempt) isUnanswered() bool {
+	return a.startsWithDatagrams && a.stage == stageConnecting
+}
+
 // recordWinner counts a failure for each gateway that winner has overtaken, so that the next transfer starts elsewhere.
 func (s *singleTransfer) recordWinner(now time.Time, winner *singleAttempt) {
 	for _, overtaken := range s.attempts[:slices.Index(s.attempts, winner)] {
 		if s.isCurrent(overtaken) {
 			overtaken.gateway.GetHealth().RecordFailure(now, nil)
+		}
+		if overtaken.isUnanswered() {
+			overtaken.gateway.recordDatagramFailure(now)
 		}
 	}
 	winner.gateway.GetHealth().RecordSuccess()

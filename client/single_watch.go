@@ -8,6 +8,7 @@ import (
 
 	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/sdk/failover"
+	"github.com/nalora/nalora/protocol"
 )
 
 const (
@@ -43,8 +44,19 @@ func (w *stallWatch) isOpen() bool {
 	}
 }
 
+// watchStall follows a verified stall report of held. proof can be nil.
+func (s *singleTransfer) watchStall(now time.Time, held *singleAttempt, proof *protocol.StallProof) {
+	if proof == nil {
+		return
+	}
+	if held.hasDatagrams {
+		s.askWitnesses(now, held.gateway, proof)
+	}
+	s.updateWatch(held.gateway, proof, held.hasDatagrams)
+}
+
 // updateWatch starts a watch unless the transfer has one at another operator than that of prover.
-func (s *singleTransfer) updateWatch(prover *connection, height uint64) {
+func (s *singleTransfer) updateWatch(prover *connection, proof *protocol.StallProof, hasDatagrams bool) {
 	isOfProver := func(other *connection) bool { return other.gateway.Operator == prover.gateway.Operator }
 	if s.watch.count == maxWatchCount || s.watch.count > 0 && !isOfProver(s.watch.gateway) {
 		return
@@ -62,7 +74,11 @@ func (s *singleTransfer) updateWatch(prover *connection, height uint64) {
 	s.watch = stallWatch{gateway: watched, count: s.watch.count + 1, cancel: cancel, done: ctx.Done(), resumed: resumed}
 	s.client.workers.Go(func() {
 		defer cancel()
-		if watched.awaitResumption(ctx, height) {
+		var hasResumed, isAnswered bool
+		if hasDatagrams {
+			hasResumed, isAnswered = watched.awaitNotice(ctx, s.client, proof)
+		}
+		if hasResumed || !isAnswered && watched.awaitResumption(ctx, proof.Height) {
 			close(resumed)
 		}
 	})

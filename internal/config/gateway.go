@@ -12,6 +12,9 @@ import (
 type Gateway struct {
 	TLSCertificate string `toml:"tls_certificate,omitempty"` // Path of a PEM certificate chain. Without one the API is plain HTTP.
 	TLSKey         string `toml:"tls_key,omitempty"`         // Path of the certificate's PEM private key.
+	// DatagramListen is the UDP address for returning wallets, or DatagramsOff. The default is that of the API if the gateway
+	// has TLS, and otherwise DatagramsOff, because its clients then reach only a reverse proxy.
+	DatagramListen string `toml:"datagram_listen,omitempty"`
 	// ClientRequestsPerSecond limits each IPv4 address and IPv6 /64. The default, 0, sets no limit,
 	// because one address can be a whole mobile network.
 	ClientRequestsPerSecond int `toml:"client_requests_per_second,omitempty"`
@@ -34,10 +37,16 @@ func (g *Gateway) resolvePaths(filePath string) {
 	configfile.ResolvePaths(filePath, &g.TLSCertificate, &g.TLSKey, &g.Network)
 }
 
+// DatagramsOff is the value of Gateway.DatagramListen for a gateway that serves only HTTP.
+const DatagramsOff = "off"
+
 func (g *Gateway) validate() error {
 	const maxClientRequestsPerSecond = 1_000_000
 	if (g.TLSCertificate == "") != (g.TLSKey == "") {
 		return errors.New(`keys "gateway.tls_certificate" and "gateway.tls_key" must be set together`)
+	}
+	if err := checkListenAddress(g.DatagramListen); err != nil && g.DatagramListen != "" && g.DatagramListen != DatagramsOff {
+		return fmt.Errorf(`key "gateway.datagram_listen": %w, nor %q`, err, DatagramsOff)
 	}
 	if g.ClientRequestsPerSecond < 0 || g.ClientRequestsPerSecond > maxClientRequestsPerSecond {
 		return fmt.Errorf(`key "gateway.client_requests_per_second": %d is not between 0 and %d`,

@@ -45,11 +45,17 @@ func startCluster(t testing.TB, timeout time.Duration, configure func(*cluster))
 }
 
 func startSizedCluster(t testing.TB, timeout time.Duration, validatorsPerShard int, configure func(*cluster)) *cluster {
+	return startClusterWithEpochs(t, timeout, validatorsPerShard, time.Hour, configure)
+}
+
+func startClusterWithEpochs(
+	t testing.TB, timeout time.Duration, validatorsPerShard int, epochDuration time.Duration, configure func(*cluster),
+) *cluster {
 	spec, err := devnet.NewLocalSpec(devnet.LocalOptions{
 		ShardCount:         2,
 		ValidatorsPerShard: validatorsPerShard,
 		GatewaysPerShard:   3,
-		EpochDuration:      time.Hour,
+		EpochDuration:      epochDuration,
 	})
 	require.NoError(t, err)
 	network, err := devnet.New(t.TempDir(), spec)

@@ -144,6 +144,9 @@ func (h *Holder) RegisterHandlers(mux *http.ServeMux) {
 	mux.HandleFunc("POST "+path, h.receiveList)
 }
 
+// GetSequence returns the sequence number of the served list, or 0 without one.
+func (h *Holder) GetSequence() uint64 { return h.current.Load().list.GetSequence() }
+
 // AnnounceSequence adds protocol.GatewayListHTTPHeader to every response of next.
 func (h *Holder) AnnounceSequence(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -9,6 +9,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/httpserver/fairshare"
 )
 
@@ -67,6 +68,11 @@ func parseForwardedField(field string) netip.Addr {
 		address = withPort.Addr()
 	}
 	return address.Unmap().WithZone("")
+}
+
+func (l *Limiter) newRateRefusal() *api.Refusal {
+	return api.NewRefusal(api.RefusalCode_REFUSAL_CODE_RATE_LIMITED,
+		"this address exceeds %d requests per second", l.config.RequestsPerSecond)
 }
 
 // exceedsRate counts a request of address against Config.RequestsPerSecond.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -22,6 +23,7 @@ const maxDetachedBytes = 256 << 10
 
 // reservation is the memory that one request is charged for.
 type reservation struct {
+	address       netip.Addr
 	meter         *meter
 	source        fairshare.Source
 	controller    *http.ResponseController

@@ -85,6 +85,7 @@ type Service struct {
 	heldCount    atomic.Uint64   // Of all requests that have been held.
 	watches      *fairshare.Pool // The requests to single.WatchPath.
 	singleTimers sharedTimers
+	epochEnd     atomic.Pointer[epochEnd]
 
 	chains    *chainCache
 	status    statusCache
@@ -128,6 +129,11 @@ func New(config Config) *Service {
 	s.readQueue = workqueue.New(width, s.isCongested)
 	s.historyQueue = workqueue.New(width, s.isCongested)
 	return s
+}
+
+// GetSubmissions returns what another transport needs to start requests, and to refuse them.
+func (s *Service) GetSubmissions() (*submission.Service, *apierror.Converter) {
+	return s.submissions, s.errors
 }
 
 // Close ends the lookups that have outlived their requests. It must precede the closing of Config.Chain and Config.Receipts.

@@ -55,7 +55,7 @@ func newSingleHandler[T any, P interface {
 			if err == nil {
 				wait := &singleWait{
 					writer: writer, query: query, isHTTP1: isHTTP1, detach: detach, selectSource: httplimit.GetClient(ctx).SelectSource,
-					heldRequests: s.heldRequests, timers: &s.singleTimers, getStallProof: s.getStallProof,
+					heldRequests: s.heldRequests, timers: &s.singleTimers, getStallProof: s.GetStallProof,
 					heldCount: &s.heldCount, buildResumption: s.buildResumption,
 				}
 				err = serve(ctx, writer, decoded, wait)
@@ -67,7 +67,7 @@ func newSingleHandler[T any, P interface {
 				writeSingleRefusal(writer, refusal)
 			}
 		}
-		if len(body) > maxDetachedBodyBytes || !permitsStallReports(query) || s.getStallProof() == nil {
+		if len(body) > maxDetachedBodyBytes || !permitsStallReports(query) || s.GetStallProof() == nil {
 			respond(request.Context(), writer, nil)
 			return
 		}

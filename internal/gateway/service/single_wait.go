@@ -33,8 +33,8 @@ const (
 // errReleased ends a response after a stall report, without a further message. A transaction stays in the pool.
 var errReleased = errors.New("the gateway holds too many requests through the stall")
 
-// getStallProof returns the proof that the shard is stalled, or nil. A health summary can precede the first block after a stall.
-func (s *Service) getStallProof() *protocol.StallProof {
+// GetStallProof returns the proof that the shard is stalled, or nil. A health summary can precede the first block after a stall.
+func (s *Service) GetStallProof() *protocol.StallProof {
 	summary, view := s.config.GetHealth(), s.config.Follower.GetView()
 	if summary == nil || summary.StallProof == nil || summary.StallProof.Height != view.Tip.Header.Height {
 		return nil
@@ -46,17 +46,39 @@ func permitsStallReports(query string) bool {
 	return query == single.HoldQuery || query == single.ResumeQuery
 }
 
+// FindEpochEnd returns the encoded chain from epoch to the next, and the hash of its closing header. It returns nil unless epoch is
+// among the last maxResumedEpochs that have closed, so a stranger cannot cause a read of the disk.
+func (s *Service) FindEpochEnd(epoch uint64) (chain []byte, closingHash *protocol.Hash) {
+	const maxResumedEpochs = 4
+	if current := s.config.Follower.GetView().Version.Committee.Document.Epoch; epoch >= current || current-epoch > maxResumedEpochs {
+		return nil, nil
+	}
+	if cached := s.epochEnd.Load(); cached != nil && cached.epoch == epoch {
+		return cached.chain, &cached.closingHash
+	}
+	chain, err := s.chains.getOrBuild(protocol.ChainPath(s.network, s.config.Shard, protocol.ChainStrict, epoch, epoch+1),
+		func() ([]byte, error) { return s.buildChain(epoch, epoch+1, protocol.ChainStrict) })
+	change, changeErr := s.chains.ReadEpochChange(epoch)
+	if err != nil || changeErr != nil { // The client then requests them, and gets the error.
+		return nil, nil
+	}
+	found := &epochEnd{epoch: epoch, chain: chain, closingHash: change.Closing.Certificate.Vote.HeaderHash}
+	s.epochEnd.Store(found)
+	return chain, &found.closingHash
+}
+
+// epochEnd is the newest result of FindEpochEnd, which every request needs that has waited through the stall.
+type epochEnd struct {
+	epoch       uint64
+	chain       []byte
+	closingHash protocol.Hash
+}
+
 // buildResumption returns nil while stalledEpoch is open. laterCount requests were held after the one that gets it. Those ask
 // their witnesses first, because a client accepts no delay that exceeds its wait so far.
 func (s *Service) buildResumption(stalledEpoch, laterCount uint64) *single.Resumption {
-	if s.config.Follower.GetView().Version.Committee.Document.Epoch <= stalledEpoch {
-		return nil
-	}
-	path := protocol.ChainPath(s.network, s.config.Shard, protocol.ChainStrict, stalledEpoch, stalledEpoch+1)
-	chain, err := s.chains.getOrBuild(path, func() ([]byte, error) {
-		return s.buildChain(stalledEpoch, stalledEpoch+1, protocol.ChainStrict)
-	})
-	if err != nil { // The client then requests the chain, and gets this error.
+	chain, _ := s.FindEpochEnd(stalledEpoch)
+	if chain == nil {
 		return nil
 	}
 	delay := time.Duration(min(laterCount, maxHeldRequests)) * witnessSpacing / time.Duration(max(1, s.config.CoreCount))

@@ -36,10 +36,10 @@ func TestGatewayReportsOnlyAStallProofOfItsOwnHeight(t *testing.T) {
 	height := f.service.config.Follower.GetView().Tip.Header.Height
 	for _, summary := range []*health.Summary{{}, newStallSummary(height - 1), newStallSummary(height + 1)} {
 		f.health.Store(summary)
-		require.Nil(t, f.service.getStallProof())
+		require.Nil(t, f.service.GetStallProof())
 	}
 	f.health.Store(newStallSummary(height))
-	require.NotNil(t, f.service.getStallProof())
+	require.NotNil(t, f.service.GetStallProof())
 }
 
 func TestTransferGetsAStallReportAndThenItsReceiptOrStaysInThePool(t *testing.T) {

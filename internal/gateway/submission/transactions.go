@@ -36,6 +36,8 @@ type transactionList struct {
 	Request
 	client       *httplimit.Client
 	transactions []*protocol.Transaction // Nil where an element is refused before admission.
+	// encoded replaces transactions while a request of one element waits, because the pool has a decoded copy.
+	encoded [][]byte
 }
 
 // Submit admits the encoded transactions, and sends the refusals of those that are invalid. It waits while the event loop has a
@@ -60,6 +62,9 @@ func (s *Service) Submit(ctx context.Context, encoded [][]byte, options Options)
 		r.Close()
 		return nil, err
 	}
+	if len(encoded) == 1 {
+		r.encoded, r.transactions = encoded, nil
+	}
 	return &r.Request, nil
 }
 
@@ -69,8 +74,12 @@ func (r *transactionList) observeRefusals(refusals []*api.Refusal) {
 	r.client.RecordForgeries(countForgeries(refusals))
 }
 
-// describeCached needs no signature check, because the ID of a transaction covers its signature.
+// describeCached precedes every other use of a refused element. It needs no signature check, because the ID of a transaction
+// covers its signature.
 func (r *transactionList) describeCached(index uint32) elementLookup {
+	if r.transactions == nil {
+		r.transactions = protocol.DecodeTransactions(r.encoded, func(int, error) {}) // It has been decoded before.
+	}
 	transaction := r.transactions[index]
 	return elementLookup{
 		index: index, cacheKey: resultcache.NewTransactionKey(&transaction.Sender, transaction.PaymentKey, transaction.Nonce),

@@ -29,7 +29,8 @@ type Outcome struct {
 // Subscription collects the outcomes of one request. Each element has at most one outcome at a time,
 // which bounds its memory.
 type Subscription struct {
-	ready     chan struct{}
+	ready     chan struct{} // A subscription with onPublish seldom needs it, so it is created on first use.
+	readyOnce sync.Once
 	onPublish func() // It can be nil.
 	isClosed  atomic.Bool
 	staged    []Outcome // Owned by the loop.
@@ -41,21 +42,27 @@ type Subscription struct {
 // New returns an open subscription.
 func New() *Subscription { return NewWithCallback(nil) }
 
-// NewWithCallback returns an open subscription. onPublish, if it is not nil, runs on the loop after outcomes were published.
+// NewWithCallback returns an open subscription. onPublish, if it is not nil, runs on the loop after outcomes were published,
+// instead of a signal to Ready.
 func NewWithCallback(onPublish func()) *Subscription {
-	return &Subscription{ready: make(chan struct{}, 1), onPublish: onPublish}
+	return &Subscription{onPublish: onPublish}
 }
 
 // Signal makes Ready receive a value. It is safe for concurrent use.
 func (s *Subscription) Signal() {
 	select {
-	case s.ready <- struct{}{}:
+	case s.openChannel() <- struct{}{}:
 	default:
 	}
 }
 
 // Ready receives a value after outcomes were published.
-func (s *Subscription) Ready() <-chan struct{} { return s.ready }
+func (s *Subscription) Ready() <-chan struct{} { return s.openChannel() }
+
+func (s *Subscription) openChannel() chan struct{} {
+	s.readyOnce.Do(func() { s.ready = make(chan struct{}, 1) })
+	return s.ready
+}
 
 // TakeOutcomes returns the outcomes published since the last call, in order.
 func (s *Subscription) TakeOutcomes() (outcomes []Outcome) {
@@ -110,7 +117,9 @@ func (p *Publisher) Publish() {
 		}
 		target.mutex.Unlock()
 		target.staged = target.staged[:0:0]
-		if target.Signal(); target.onPublish != nil && !target.isClosed.Load() {
+		if target.onPublish == nil {
+			target.Signal()
+		} else if !target.isClosed.Load() {
 			target.onPublish()
 		}
 	}

@@ -244,6 +244,9 @@ func (n *Network) buildConfig(node *Node, placement Placement) (*config.Node, er
 	if node.Role == RoleGateway {
 		settings.APIListen = config.DeriveListenAddress(formatAddress(placement.Host, 2))
 		settings.Gateway.Network = n.ClientConfigPath()
+		if net.ParseIP(placement.Host).IsLoopback() { // The UDP port of the API's number is its reservation.
+			settings.Gateway.DatagramListen = net.JoinHostPort(placement.Host, "0")
+		}
 	}
 	if n.HasArchive {
 		for _, name := range []string{"archive-1", "archive-2"} {

@@ -46,13 +46,15 @@ type dialFunc = func(ctx context.Context, gateway client.Gateway, address string
 // newDialer returns the dialer of a client in the region of homeShard, whose own link adds the delay and loss of link.
 func (e Environment) newDialer(homeShard int, link latency.Dialer) dialFunc {
 	return func(ctx context.Context, gateway client.Gateway, address string) (net.Conn, error) {
-		dialer := link
-		if e.Scenario.Network.Latency == benchmark.LatencyRegions {
-			dialer.Delay += latency.GetOneWayDelay(latency.GetShardRegion(protocol.ShardID(homeShard)),
-				latency.GetShardRegion(gateway.Shard))
-		}
-		return dialer.DialContext(ctx, "tcp", address)
+		return e.addRegionDelay(homeShard, gateway, link).DialContext(ctx, "tcp", address)
 	}
+}
+
+func (e Environment) addRegionDelay(homeShard int, gateway client.Gateway, link latency.Dialer) latency.Dialer {
+	if e.Scenario.Network.Latency == benchmark.LatencyRegions {
+		link.Delay += latency.GetOneWayDelay(latency.GetShardRegion(protocol.ShardID(homeShard)), latency.GetShardRegion(gateway.Shard))
+	}
+	return link
 }
 
 // selectGateways returns the network with only the gateways at the indexes of each shard, or all without any.

@@ -22,6 +22,7 @@ type phoneGroup struct {
 	network       *client.Network
 	link          latency.Dialer
 	budget        *connectionBudget
+	tickets       ticketSamples
 	isRepeated    map[keyName]bool      // Several rows have the key, so no phone may generate it.
 	generatedKeys []protocol.PaymentKey // By row; zero until a phone has verified a receipt for a key that it generated.
 
@@ -33,6 +34,7 @@ func newPhoneGroup(environment Environment, rows []workload.Row) *phoneGroup {
 	group := &phoneGroup{
 		network:       environment.selectGateways(environment.Scenario.ListLoadGateways),
 		budget:        newConnectionBudget(httpserver.ComputeConnectionLimit(math.MaxInt32)),
+		tickets:       ticketSamples{byShard: map[protocol.ShardID][][]byte{}},
 		isRepeated:    map[keyName]bool{},
 		generatedKeys: make([]protocol.PaymentKey, len(rows)),
 	}
@@ -86,6 +88,7 @@ func (g *Generator) runPhone(ctx context.Context, index int) {
 // phoneStore holds what a wallet has stored from its last payment.
 type phoneStore struct {
 	walletStore
+	phoneTickets
 	state client.SigningState
 }
 
@@ -105,8 +108,9 @@ func (g *Generator) openPhone(index int) (*client.Client, error) {
 		return nil, err
 	}
 	store := &phoneStore{
-		walletStore: walletStore{&lightclient.Checkpoint{Network: g.Network.ID, Document: current.Document}},
-		state:       client.SigningState{Fee: g.Scenario.Network.Fee, FeeEndsAt: current.Document.EndsAt},
+		walletStore:  walletStore{&lightclient.Checkpoint{Network: g.Network.ID, Document: current.Document}},
+		phoneTickets: phoneTickets{samples: &g.phones.tickets, homeShard: protocol.ShardID(homeShard)},
+		state:        client.SigningState{Fee: g.Scenario.Network.Fee, FeeEndsAt: current.Document.EndsAt},
 	}
 	if row.IsKeyed {
 		store.state.KeyCount, _ = g.keyHistories[row.Sender].findPoint(row)
@@ -117,11 +121,13 @@ func (g *Generator) openPhone(index int) (*client.Client, error) {
 		defer g.mapsMutex.Unlock()
 		g.record.LimitedRows = append(g.record.LimitedRows, index)
 	})
-	return client.New(g.phones.network, client.Options{
+	options := client.Options{
 		Checkpoints: store,
 		DialGateway: g.phones.budget.wrapDialer(g.newDialer(homeShard, g.phones.link), path, recordLimit),
 		TLSConfig:   g.authority.NewClientConfig(),
-	})
+	}
+	g.configureDatagrams(index, &store.phoneTickets, &options)
+	return client.New(g.phones.network, options)
 }
 
 // payRow pays the content of the row at index under a generated key. It uses SubmitPayment, which is Account.Pay with

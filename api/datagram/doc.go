@@ -1,0 +1,17 @@
+// Package datagram defines the UDP transport of the requests of the package single, with which a returning wallet gets its result in
+// one round trip.
+//
+// It is built as Network Time Security (RFC 8915) is. An HTTPS response gives the client a Grant: a key for each direction, and a
+// ticket that holds those keys under a key that only the gateway knows. A request carries the ticket and a random exchange ID in the
+// clear, and its content under an AEAD that also covers those. A reply repeats the ID, and brings a new Grant in its encrypted part.
+// A gateway that cannot open a ticket sends an unauthenticated rejection, which counts only with the ID of an open exchange.
+//
+// It departs from that RFC in these points:
+//
+//   - The keys are random and travel in the HTTPS response instead of being exported from TLS, so a reverse proxy can terminate TLS.
+//   - Each Grant has new keys, so a stolen key exposes no earlier exchange.
+//   - The AEAD is AES-256-GCM with random nonces, because the standard library has no AES-SIV.
+//   - A gateway keeps an exchange until it can push the result. A rising counter keeps a replay from redirecting that push.
+//   - A reply can exceed its request. As in QUIC (RFC 9000, section 8), an address gets at most three times the bytes that it has sent
+//     until it has echoed a token.
+package datagram

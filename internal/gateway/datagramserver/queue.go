@@ -1,0 +1,77 @@
+package datagramserver
+
+import (
+	"runtime"
+	"sync"
+)
+
+// workerTurn is the number of replies after which a worker lets the event loop run.
+const workerTurn = 64
+
+// readyQueue holds the exchanges that have something to push. An exchange is in it at most once per outcome, so the table bounds it.
+type readyQueue struct {
+	mutex   sync.Mutex
+	changed sync.Cond
+	// Notices go first, because they are short and a client cannot verify its result without them.
+	notices, results []*exchange
+	isClosed         bool
+}
+
+func newReadyQueue() *readyQueue {
+	q := &readyQueue{}
+	q.changed.L = &q.mutex
+	return q
+}
+
+func (q *readyQueue) pushResult(ready *exchange) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.results = append(q.results, ready); len(q.results)%workerTurn == 1 {
+		q.changed.Signal()
+	}
+}
+
+func (q *readyQueue) pushNotices(watches []*exchange) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.notices = append(q.notices, watches...)
+	q.changed.Broadcast()
+}
+
+// takeTurn waits for exchanges, and appends up to workerTurn of them to turn. It appends none after close.
+func (q *readyQueue) takeTurn(turn []*exchange) []*exchange {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for len(q.notices)+len(q.results) == 0 && !q.isClosed {
+		q.changed.Wait()
+	}
+	source := &q.results
+	if q.isClosed {
+		return turn
+	} else if len(q.notices) > 0 {
+		source = &q.notices
+	}
+	count := min(len(*source), workerTurn)
+	turn = append(turn, (*source)[:count]...)
+	clear((*source)[:count])
+	*source = (*source)[count:]
+	return turn
+}
+
+func (q *readyQueue) close() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isClosed = true
+	q.changed.Broadcast()
+}
+
+func (s *Server) runWorker() {
+	for turn := s.queue.takeTurn(nil); len(turn) > 0; turn = s.queue.takeTurn(turn[:0]) {
+		for _, ready := range turn {
+			ready.advance()
+		}
+		if clear(turn); len(turn) == workerTurn {
+			runtime.Gosched()
+		}
+	}
+}

@@ -1,0 +1,77 @@
+package datagramserver
+
+import (
+	"time"
+
+	"github.com/nalora/nalora/api/datagram"
+	"github.com/nalora/nalora/internal/gateway/follower"
+	"github.com/nalora/nalora/internal/sdk/failover"
+	"github.com/nalora/nalora/protocol"
+)
+
+const (
+	// minNoticeDelay is the time after a stall's first block in which a gateway without a backlog delivers a waiting result.
+	minNoticeDelay = time.Second
+	// catchUpInterval is how often a gateway that has no view yet checks for one.
+	catchUpInterval = 100 * time.Millisecond
+)
+
+// isEpochOverdue reports whether the next new block closes the epoch of view. A notice then waits for that block.
+func isEpochOverdue(view *follower.View) bool {
+	return protocol.NewTimestamp(time.Now()) >= view.Version.Committee.Document.EndsAt
+}
+
+// startWatch requires the mutex. All watches in the table wait for the same block, so a commit need not examine them.
+func (e *exchange) startWatch(watch *datagram.Watch) error {
+	e.watch = watch
+	if err := e.chargeMemory(WatchBytes); err != nil {
+		return err
+	}
+	e.server.table.addWatch(e) // A commit after the next line then finds it.
+	if e.server.config.Follower.GetView().Tip.Header.Height < watch.Height {
+		e.sendWaiting() // The gateway lags. The client's next request starts the watch again.
+		e.finish()
+	} else if e.isNoticeDue() {
+		e.sendNotice()
+	}
+	return nil
+}
+
+func (e *exchange) isNoticeDue() bool {
+	view := e.server.config.Follower.GetView()
+	return view.Tip.Header.Height > e.watch.Height && (view.Version.Committee.Document.Epoch > e.watch.Epoch || !isEpochOverdue(view))
+}
+
+// sendNotice ends the watch. It requires the mutex. The gateway's own backlog estimates that of the client's gateway.
+func (e *exchange) sendNotice() {
+	delay := minNoticeDelay + time.Duration(e.server.backlogCount.Load())*exchangeCost/time.Duration(e.server.config.CoreCount)
+	notice := &datagram.Notice{DelayMillis: uint64(delay.Milliseconds())}
+	_, notice.ClosingHash = e.server.config.Shard.FindEpochEnd(e.watch.Epoch)
+	e.sendReply(datagram.Reply{Stage: datagram.StageFinal, Notice: notice})
+	e.finish()
+}
+
+// releaseWatches passes the watches to the workers after each commit.
+func (s *Server) releaseWatches() {
+	view := s.config.Follower.GetView()
+	for ; view == nil; view = s.config.Follower.GetView() {
+		if !failover.Sleep(s.ctx, catchUpInterval) {
+			return
+		}
+	}
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-view.Replaced():
+		}
+		previousEpoch := view.Version.Committee.Document.Epoch
+		if view = s.config.Follower.GetView(); view.Version.Committee.Document.Epoch == previousEpoch && isEpochOverdue(view) {
+			continue
+		}
+		if watches := s.table.takeWatches(); len(watches) > 0 {
+			s.backlogCount.Store(int64(s.table.countExchanges()))
+			s.queue.pushNotices(watches)
+		}
+	}
+}
