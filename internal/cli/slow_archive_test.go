@@ -57,15 +57,19 @@ func serveBucket(t *testing.T, directory objectstore.Directory, latency time.Dur
 	return server.URL
 }
 
-// payInEveryBlock pays under the keys from "0" on until blockCount blocks have a payment. It returns the IDs, by key.
+// payInEveryBlock pays under the keys from "0" on until blockCount blocks have a payment, and there are minPaymentsPerBlock times
+// as many payments. It returns the IDs, by key.
 func payInEveryBlock(t *testing.T, account *client.Account, recipient protocol.Address, blockCount int) (ids []protocol.Hash) {
+	// A smaller history fits the validators' window of recent blocks, from which a new gateway takes it without reading the archive.
+	const minPaymentsPerBlock = 5
 	var mutex sync.Mutex
 	var payers sync.WaitGroup
 	blockTimes := map[protocol.Timestamp]bool{}
 	for index, isDone := 0, false; !isDone; index++ {
 		time.Sleep(8 * time.Millisecond)
 		mutex.Lock()
-		ids, isDone = append(ids, protocol.Hash{}), len(blockTimes) >= blockCount || t.Failed()
+		ids = append(ids, protocol.Hash{})
+		isDone = (len(blockTimes) >= blockCount && index >= minPaymentsPerBlock*blockCount) || t.Failed()
 		mutex.Unlock()
 		payers.Go(func() {
 			result, err := account.Pay(t.Context(), client.Payment{Key: fmt.Sprint(index), Recipient: recipient, Amount: 1})
