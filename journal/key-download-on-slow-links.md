@@ -11,6 +11,15 @@ Nine pages shared the link, each outlasted the gateway's write timeout of 10 s, 
 
 A first page of 4,096 keys made a mock link of 256 kbit/s carry 45,360 keys for 30,000, because the first attempt has no measured rate until that page arrives. It is now 2,048.
 
+`wallet send --key` from an empty state directory, with 200,000 keys, alternately against one network of three gateways on three cores of a busy machine:
+
+| Link | Client of fc9d777 | Client of 4be7d254 |
+| --- | --- | --- |
+| 2 Mbit/s, where the keys alone need 12.8 s | Fails after 33.1 s and 8.3 MB, three times | 14.1, 13.3 and 14.1 s, with 3.3 to 3.5 MB |
+| Loopback | 0.33, 0.13 and 0.30 s | 0.14, 0.11 and 0.12 s |
+
+Without `--key`, the same payment downloads 4,297 bytes.
+
 Unverified keys are not stored, so a download must fit one command's `--timeout`.
 
 A random key needs no download, but a stored key count that other hosts had made stale caused one. The commands now read the count before they generate a key.
