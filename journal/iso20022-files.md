@@ -34,3 +34,6 @@ A devnet of two shards, each with one validator and one gateway, shared two core
 | `pay`, with its pain.002 | 7.0 s | 9.2 s | 12.8 s |
 | Their camt.053 | 1.5 s | 1.8 s | 1.8 s |
 | The same entries as CSV | 0.8 s | 0.8 s | 0.8 s |
+
+A profile of the third `pay` had 2.3 s in reading the message, 2.3 s in signing, 2.2 s in reading the earlier entries, and 2.3 s in comparing dates within their references, which
+only a spreadsheet can have reformatted. Without that comparison, two more series took 8.3, 9.5 and 9.9 s, and 6.8, 9.5 and 11.0 s.

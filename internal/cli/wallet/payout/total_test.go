@@ -24,6 +24,8 @@ func TestTotalDecidesColumnAndUnit(t *testing.T) {
 		{payroll, "0 EUR", "error: expected 1 to"},
 		{"Amounts (€)\nRecipient;Amount\n@;1250", "1250.00 EUR", "125000"},
 		{"Recipient;Amount\n@;1250", "12.50 eur", "1250"},
+		{"Recipient;Amount\n@;1250.0", "12.50 EUR", "1250"},
+		{"Recipient;Amount\n@;1250.00", "12.50 EUR", "error: no column adds up"},
 		{"Recipient;Amount\n@;1250", "125 EUR", "error: no column adds up"},
 		{"Recipient;Amount (EUR)\n@;1250", "12.50 EUR", "error: EUR is a major unit"},
 		{"Recipient;Amount in cents\n@;1250", "1250 EUR", "error: it names minor units"},

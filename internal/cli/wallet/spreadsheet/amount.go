@@ -35,6 +35,8 @@ type AmountFormat struct {
 	hasNoMinorUnit bool // The currency has 0 decimals, so 12.00 can only be 12.
 	// ambiguousSeparator is the decimal separator of the amounts whose value depends on it, if a control total has confirmed it.
 	ambiguousSeparator string
+	// isConfirmed states that a control total confirms the unit, so that 8700.0, as programs export a whole number, can be minor units.
+	isConfirmed bool
 }
 
 // WithCurrency returns f for a network with currency, which is zero if it has none.
@@ -87,7 +89,7 @@ func (f AmountFormat) parseNumber(text string) (uint64, error) {
 	if err != nil {
 		return 0, f.explainInvalidNumber(text, err)
 	}
-	if !f.isMajorUnit() && fraction != "" {
+	if !f.isMajorUnit() && fraction != "" && (fraction != "0" || !f.isConfirmed) {
 		return 0, fmt.Errorf("it has decimals, but %w", errMinorUnits)
 	}
 	fraction = strings.TrimRight(fraction, "0")

@@ -79,6 +79,7 @@ func (t *Table) FindTotalReadings(total uint64, formats []AmountFormat, currency
 	for _, fieldIndex := range fields {
 		for _, format := range formats {
 			format = format.WithCurrency(currency)
+			format.isConfirmed = true
 			readings = append(readings, &Reading{HasNumbers: fieldIndex == namedField, AmountColumn: AmountColumn{
 				FieldIndex: fieldIndex, Format: format, table: t, currency: &CurrencyChecker{Network: currency}, isTrial: true,
 			}})
