@@ -306,8 +306,10 @@ func (s *singleTransfer) handleEvent(now time.Time, event singleEvent) (result R
 			s.watchStall(now, attempt, event.stallProof)
 		}
 	case event.receipt == nil:
-		if s.isCurrent(attempt) {
-			s.scheduleHedge(now, attempt, event.stage)
+		if hedgeAt := attempt.hedgeAt; s.isCurrent(attempt) {
+			if s.scheduleHedge(now, attempt, event.stage); event.hasDatagrams && s.hedgeCount == 0 {
+				attempt.hedgeAt = hedgeAt // The reply confirms a repeated request, so the result is late already.
+			}
 		}
 	case event.isCredit:
 		s.recordWinner(now, attempt)

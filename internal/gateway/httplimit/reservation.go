@@ -18,9 +18,6 @@ import (
 // refusalTimeout bounds the time for which a refused or revoked request holds memory outside of any budget.
 const refusalTimeout = 250 * time.Millisecond
 
-// maxDetachedBytes bounds the charges of a response that has outlived its handler, and with it its lease.
-const maxDetachedBytes = 256 << 10
-
 // reservation is the memory that one request is charged for.
 type reservation struct {
 	address       netip.Addr
@@ -103,8 +100,7 @@ func RefundMemory(ctx context.Context, byteCount int) {
 
 // setCharges requires the mutex.
 func (r *reservation) setCharges(responseBytes, heldBytes int64) error {
-	isDetached := r.isReleased && responseBytes+heldBytes <= maxDetachedBytes
-	if !isDetached && !r.lease.Resize(r.baseBytes+responseBytes+heldBytes) {
+	if !r.lease.Resize(r.baseBytes + responseBytes + heldBytes) {
 		return newOverloadRefusal().BuildError()
 	}
 	r.responseBytes, r.heldBytes = responseBytes, heldBytes
@@ -189,7 +185,6 @@ func (r *reservation) release() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.isReleased = true
-	r.controller, r.header = nil, nil // The context of a detached response would otherwise keep the server's buffers.
 }
 
 func checkBodySize(byteCount int64) error {

@@ -50,30 +50,19 @@ func newSingleHandler[T any, P interface {
 		}
 		request, stop := httpserver.OutlastHalfClose(request, halfClosedTimeout, errHalfClosed)
 		defer stop()
-		query, isHTTP1 := request.URL.RawQuery, request.ProtoMajor == 1
-		respond := func(ctx context.Context, writer http.ResponseWriter, detach func()) {
-			if err == nil {
-				wait := &singleWait{
-					writer: writer, query: query, isHTTP1: isHTTP1, detach: detach, selectSource: httplimit.GetClient(ctx).SelectSource,
-					heldRequests: s.heldRequests, timers: &s.singleTimers, getStallProof: s.GetStallProof,
-					heldCount: &s.heldCount, buildResumption: s.buildResumption,
-				}
-				err = serve(ctx, writer, decoded, wait)
-			}
-			if errors.Is(err, errReleased) {
-				return
-			}
-			if refusal := api.FindRefusal(s.errors.ConvertError(ctx, err)); refusal != nil {
-				writeSingleRefusal(writer, refusal)
-			}
+		if err == nil {
+			err = serve(request.Context(), writer, decoded, &singleWait{
+				writer: writer, query: request.URL.RawQuery, isHTTP1: request.ProtoMajor == 1,
+				selectSource: httplimit.GetClient(request.Context()).SelectSource, heldRequests: s.heldRequests, timers: &s.singleTimers,
+				getStallProof: s.GetStallProof, heldCount: &s.heldCount, buildResumption: s.buildResumption,
+			})
 		}
-		if len(body) > maxDetachedBodyBytes || !permitsStallReports(query) || s.GetStallProof() == nil {
-			respond(request.Context(), writer, nil)
+		if errors.Is(err, errReleased) {
 			return
 		}
-		httpserver.ServeDetachable(writer, request, func(ctx context.Context, response *httpserver.DetachableResponse) {
-			respond(ctx, response, response.Detach)
-		})
+		if refusal := api.FindRefusal(s.errors.ConvertError(request.Context(), err)); refusal != nil {
+			writeSingleRefusal(writer, refusal)
+		}
 	}))
 }
 

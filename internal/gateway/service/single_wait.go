@@ -21,8 +21,6 @@ const (
 	singleLifetime = 25 * time.Second
 	// maxHeldRequests bounds the requests that wait through a stall. It leaves an eighth of the connections to other clients.
 	maxHeldRequests = 14336
-	// maxDetachedBodyBytes bounds a held request that leaves its handler, and with it the limiter's memory budget.
-	maxDetachedBodyBytes = 2048
 	// minStallCheckInterval is also the time in which a request that cannot be held can still get a stored receipt or a refusal.
 	minStallCheckInterval = time.Second
 	// witnessSpacing is the time that one core leaves to each held request's witnesses. The gateways of a shard are each other's
@@ -90,7 +88,6 @@ type singleWait struct {
 	writer          http.ResponseWriter
 	query           string
 	isHTTP1         bool
-	detach          func() // If not nil, it is called once the request is held.
 	selectSource    func() fairshare.Source
 	heldRequests    *fairshare.Pool
 	timers          *sharedTimers
@@ -204,10 +201,5 @@ func (w *singleWait) reportStall(now time.Time) error {
 		}
 	}
 	w.reportedAt, w.stalledEpoch = now, proof.Epoch
-	err := errors.Join(single.WriteMessage(w.writer, &single.Message{Stall: proof}), http.NewResponseController(w.writer).Flush())
-	if err == nil && w.detach != nil && !w.isReleasing {
-		w.detach()
-		w.detach = nil
-	}
-	return err
+	return errors.Join(single.WriteMessage(w.writer, &single.Message{Stall: proof}), http.NewResponseController(w.writer).Flush())
 }
