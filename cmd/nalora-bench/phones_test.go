@@ -42,3 +42,16 @@ func TestPhonesSendEveryKindOfATrace(t *testing.T) {
 	assert.Equal(t, []string{"settled", "settled", "settled", "rejected", "rejected", "refused", "refused", "settled"}, results[2:])
 	assert.Equal(t, rows[2][6], rows[4][6], "a retry has the ID of its transfer")
 }
+
+// The link's round trip is a lower bound of each step, so a slow machine cannot fail this.
+func TestEachKindOfPhonePaysItsOwnRoundTrips(t *testing.T) {
+	t.Parallel()
+	const roundTripMillis = 200
+	result, _ := runScenario(t, "load.rate=40", "duration=4s", "network.firms=0", "network.epoch_duration=24h", "load.phone_share=1",
+		"load.keyed_share=1", "load.phone_round_trip=200ms",
+		"load.phone_first_contact_share=0.25", "load.phone_browser_share=0.25", "load.phone_blocked_share=0.25")
+	assert.Equal(t, map[string]int{"settled": result.Submissions}, result.Results)
+	for kind, roundTripCount := range map[string]report.Number{"returning_phone": 1, "browser": 3, "udp_blocked": 3, "first_contact": 4} {
+		assert.Greater(t, result.Clients[kind].SameShard.P50, roundTripCount*roundTripMillis, kind)
+	}
+}

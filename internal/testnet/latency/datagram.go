@@ -15,7 +15,7 @@ const (
 
 // DialDatagrams returns a UDP socket that delays both directions, and drops each datagram for which IsLost holds.
 func (d Dialer) DialDatagrams(ctx context.Context, address string) (net.Conn, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, "udp", address)
+	socket, err := (&net.Dialer{LocalAddr: d.DatagramSource}).DialContext(ctx, "udp", address)
 	if err != nil || d.Delay == 0 && d.IsLost == nil {
 		return socket, err
 	}

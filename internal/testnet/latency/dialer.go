@@ -18,6 +18,8 @@ type Dialer struct {
 	// IsLost, if not nil, is called for each transmission of a segment, and concurrently. A lost one delays its stream as TCP's
 	// retransmission does.
 	IsLost func() bool
+	// DatagramSource, if not nil, is the local address of DialDatagrams.
+	DatagramSource net.Addr
 }
 
 // drawDelay returns the time that byteCount bytes take in one direction.

@@ -108,11 +108,10 @@ type Load struct {
 	PhoneShare float64 `toml:"phone_share" json:"phone_share,omitempty"`
 	// PhoneRoundTrip is added to each round trip of a phone, its handshakes included.
 	PhoneRoundTrip Duration `toml:"phone_round_trip" json:"phone_round_trip,omitzero"`
-	// The next three are the shares of the phones that send no datagrams, that have no ticket, and that have one while their network
-	// drops all datagrams. The others are returning wallets.
-	PhoneHTTPSShare        float64 `toml:"phone_https_share" json:"phone_https_share"`
+	// The next three are the shares of the phones of each PhoneKind but PhoneReturning.
+	PhoneBrowserShare      float64 `toml:"phone_browser_share" json:"phone_browser_share"`
 	PhoneFirstContactShare float64 `toml:"phone_first_contact_share" json:"phone_first_contact_share"`
-	PhoneBlockedShare      float64 `toml:"phone_blocked_share" json:"phone_blocked_share,omitempty"`
+	PhoneBlockedShare      float64 `toml:"phone_blocked_share" json:"phone_blocked_share"`
 	// PhoneLoss is the share of a phone's datagrams and TCP segments that are lost, in each direction.
 	PhoneLoss float64 `toml:"phone_loss" json:"phone_loss,omitempty"`
 	// NewAccountShare is the share of generated transfers whose recipient has an unused index from Network.Accounts on.
@@ -190,7 +189,7 @@ func newDefaultScenario() *Scenario {
 		},
 		Load: Load{
 			FirmSenderShare: 0.5, ZipfExponent: 1, FirmClients: true, BalanceSample: unsetSample,
-			PhoneHTTPSShare: 0.15, PhoneFirstContactShare: 0.05,
+			PhoneBrowserShare: 0.1, PhoneBlockedShare: 0.05, PhoneFirstContactShare: 0.05,
 		},
 	}
 }

@@ -86,6 +86,7 @@ func TestErrorsNameTheKey(t *testing.T) {
 		"load.hot_account=100":                      "load.hot_account",
 		"load.hot_region=[{shard=2}]":               "load.hot_region.0.shard",
 		`load.hot_region=[{at="2s"}, {at="1s"}]`:    "load.hot_region.1.at",
+		"load.phone_browser_share=0.95":             "exceeds 1",
 		"fault.0.validators=[4]":                    "fault.0.validators",
 		"fault.0.validators=[1, 1]":                 "is repeated",
 		"fault.0.shards=[]":                         "fault.0.shards",

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/core/consensus"
+	"github.com/nalora/nalora/internal/verification/benchmark"
 	"github.com/nalora/nalora/internal/verification/benchmark/history"
 	"github.com/nalora/nalora/internal/verification/benchmark/record"
 )
@@ -69,9 +70,9 @@ func checkResultExists(h *history.History, index int, verdict *Verdict) {
 }
 
 // computeLinkDelay returns the time that the client of the row at index spends on its own link, which no promise covers. A phone
-// needs three round trips, for TCP, TLS and its request. Losses have no bound, so they leave any longer wait undecided.
+// needs three round trips, for TCP, TLS and its request, and a first contact one more for the fee.
+// Losses have no bound, so they leave any longer wait undecided.
 func computeLinkDelay(h *history.History, index int) (linkDelay, lossAllowance time.Duration) {
-	const phoneRoundTrips = 3
 	settings := &h.Scenario.Load
 	if !h.Rows[index].IsPhone {
 		return 0, 0
@@ -79,7 +80,10 @@ func computeLinkDelay(h *history.History, index int) (linkDelay, lossAllowance t
 	if settings.PhoneLoss > 0 {
 		lossAllowance = time.Duration(h.EndMicros) * time.Microsecond
 	}
-	return phoneRoundTrips * settings.PhoneRoundTrip.Duration, lossAllowance
+	if linkDelay = 3 * settings.PhoneRoundTrip.Duration; h.Rows[index].PhoneKind == benchmark.PhoneFirstContact {
+		linkDelay += settings.PhoneRoundTrip.Duration
+	}
+	return linkDelay, lossAllowance
 }
 
 func checkCertificationGaps(shard *history.Shard, verdict *Verdict) {

@@ -31,11 +31,12 @@ const (
 // clientProcess is the host's side of ServeClients.
 type clientProcess struct {
 	*runner
-	process  benchmark.Process
-	command  *exec.Cmd
-	input    io.WriteCloser
-	status   atomic.Pointer[clientStatus]
-	statusAt atomic.Int64 // In Unix nanoseconds.
+	process benchmark.Process
+	command *exec.Cmd
+	input   io.WriteCloser
+	status  atomic.Pointer[clientStatus]
+	// silentCount is the number of status intervals since the last status. Unlike a time, it stands still while this process is paused.
+	silentCount atomic.Int64
 	// reached has one channel per stage, which is closed at that stage or at the exit.
 	reached [stageDrained + 1]chan struct{}
 	exited  chan struct{}
@@ -87,7 +88,7 @@ func (c *clientProcess) readStatuses(decoder *json.Decoder) {
 	}
 	for status := new(clientStatus); decoder.Decode(status) == nil; status = new(clientStatus) {
 		c.status.Store(status)
-		c.statusAt.Store(time.Now().UnixNano())
+		c.silentCount.Store(0)
 		advance(status.Stage)
 	}
 	c.exitErr = c.command.Wait()
@@ -122,7 +123,7 @@ func (c *clientProcess) waitForExit(ctx context.Context, latestEnd time.Duration
 			return
 		case <-time.After(statusInterval):
 			isDue := ctx.Err() != nil || c.clock.Now() > latestEnd.Microseconds()
-			if isDue && time.Since(time.Unix(0, c.statusAt.Load())) > silenceTimeout {
+			if isDue && c.silentCount.Add(1) > int64(silenceTimeout/statusInterval) {
 				_ = c.command.Process.Kill() // It fails only after the exit.
 			}
 		}

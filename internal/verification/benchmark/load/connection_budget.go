@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -13,6 +14,9 @@ import (
 
 // maxRouteToFreeRatio bounds the connections of one route by those that are free, so a route that holds few always gets one.
 const maxRouteToFreeRatio = 4
+
+// hostLimitErrors are the failures of a dial that lacks a file descriptor, or a local TCP or UDP port.
+var hostLimitErrors = []error{syscall.EMFILE, syscall.ENFILE, syscall.EADDRNOTAVAIL, syscall.EADDRINUSE, syscall.EAGAIN}
 
 // route is a source shard and a destination shard.
 type route struct{ source, destination int }
@@ -57,7 +61,7 @@ func (b *connectionBudget) wrapDialer(dial dialFunc, path route, onLimit func())
 		release := sync.OnceFunc(func() { b.release(path) })
 		connection, err := dial(ctx, gateway, address)
 		if err != nil {
-			if release(); errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+			if release(); slices.ContainsFunc(hostLimitErrors, func(limit error) bool { return errors.Is(err, limit) }) {
 				onLimit()
 			}
 			return nil, err

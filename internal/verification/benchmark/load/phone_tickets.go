@@ -5,10 +5,12 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/verification/benchmark"
+	"github.com/nalora/nalora/internal/verification/benchmark/workload"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -54,17 +56,21 @@ func (t *phoneTickets) SaveTickets(_ protocol.NetworkID, shard protocol.ShardID,
 	}
 }
 
-// configureDatagrams draws the kind of the phone that sends the row at index. The proxy of a lying gateway has no UDP port.
-func (g *Generator) configureDatagrams(index int, tickets *phoneTickets, options *client.Options) {
-	settings, link := &g.Scenario.Load, g.phones.link
-	draw := rand.New(rand.NewPCG(uint64(g.Scenario.Seed), uint64(index))).Float64()
-	options.DisableDatagrams = draw < settings.PhoneHTTPSShare ||
-		slices.ContainsFunc(g.Scenario.Faults, func(fault benchmark.Fault) bool { return fault.Type == benchmark.FaultFalsify })
-	tickets.isReturning = draw >= settings.PhoneHTTPSShare+settings.PhoneFirstContactShare
-	if tickets.isReturning && draw < settings.PhoneHTTPSShare+settings.PhoneFirstContactShare+settings.PhoneBlockedShare {
+// configureDatagrams sets the datagram options of the native phone that sends row. The proxy of a lying gateway has no UDP port.
+func (g *Generator) configureDatagrams(row *workload.Row, options *client.Options) {
+	link, homeShard := g.phones.link, g.Scenario.Network.GetShard(row.Sender)
+	options.DisableDatagrams = slices.ContainsFunc(g.Scenario.Faults, func(fault benchmark.Fault) bool {
+		return fault.Type == benchmark.FaultFalsify
+	})
+	if row.PhoneKind == benchmark.PhoneUDPBlocked {
 		link.IsLost = func() bool { return true }
 	}
 	options.DialDatagrams = func(ctx context.Context, gateway client.Gateway, address string) (net.Conn, error) {
-		return g.addRegionDelay(int(tickets.homeShard), gateway, link).DialDatagrams(ctx, address)
+		// An address has about 28,000 UDP ports, so each further load process of one machine takes a loopback address of its own.
+		dialer := g.addRegionDelay(homeShard, gateway, link)
+		if index := g.record.Index; index > 0 && strings.HasPrefix(address, "127.") {
+			dialer.DatagramSource = &net.UDPAddr{IP: net.IPv4(127, 1, byte(index>>8), byte(index))}
+		}
+		return dialer.DialDatagrams(ctx, address)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/httpserver"
 	"github.com/nalora/nalora/internal/testnet/latency"
+	"github.com/nalora/nalora/internal/verification/benchmark"
 	"github.com/nalora/nalora/internal/verification/benchmark/workload"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
@@ -21,6 +22,7 @@ type keyName struct{ sender, nonce uint32 }
 type phoneGroup struct {
 	network       *client.Network
 	link          latency.Dialer
+	fetch         *fetchServer
 	budget        *connectionBudget
 	tickets       ticketSamples
 	isRepeated    map[keyName]bool      // Several rows have the key, so no phone may generate it.
@@ -38,6 +40,7 @@ func newPhoneGroup(environment Environment, rows []workload.Row) *phoneGroup {
 		isRepeated:    map[keyName]bool{},
 		generatedKeys: make([]protocol.PaymentKey, len(rows)),
 	}
+	group.fetch = newFetchServer(group.network, environment.Scenario.Network.ClientTLS)
 	settings := &environment.Scenario.Load
 	if group.link.Delay = settings.PhoneRoundTrip.Duration / 2; settings.PhoneLoss > 0 {
 		group.link.IsLost = func() bool { return rand.Float64() < settings.PhoneLoss }
@@ -66,9 +69,9 @@ func (g *Generator) runPhone(ctx context.Context, index int) {
 	g.recordSendLag(index)
 	finished := make(chan struct{})
 	onFinished := func() { close(finished) }
-	sdk, err := g.openPhone(index)
+	sdk, closePhone, err := g.openPhone(index)
 	if err == nil {
-		defer sdk.Close()
+		defer closePhone()
 		if row.IsKeyed && row.IsWellFormed() && !g.phones.isRepeated[keyName{row.Sender, row.Nonce}] {
 			err = g.payRow(ctx, sdk, index, onFinished)
 		} else {
@@ -89,19 +92,18 @@ func (g *Generator) runPhone(ctx context.Context, index int) {
 type phoneStore struct {
 	walletStore
 	phoneTickets
-	state client.SigningState
+	state *client.SigningState // Nil for a first contact.
 }
 
 func (s *phoneStore) LoadSigningState(protocol.NetworkID, protocol.Address) *client.SigningState {
-	return &s.state
+	return s.state
 }
 
 func (*phoneStore) SaveSigningState(protocol.NetworkID, protocol.Address, client.SigningState) {}
 
-// openPhone returns a client in the region of the sender of the row at index. It has that shard's current stake document, the fee and the
-// key count of the sender's earlier results. It has verified no header, and knows other shards only from the genesis.
-func (g *Generator) openPhone(index int) (*client.Client, error) {
-	row := &g.share.Rows[index]
+// newPhoneStore returns what the phone that sends row has stored: its shard's current stake document, and unless it is a first
+// contact the fee, the key count of the sender's earlier results, and a ticket. It knows other shards only from the genesis.
+func (g *Generator) newPhoneStore(row *workload.Row) (*phoneStore, error) {
 	homeShard := g.Scenario.Network.GetShard(row.Sender)
 	current, err := g.clients.getCheckpoint(homeShard)
 	if err != nil {
@@ -110,12 +112,22 @@ func (g *Generator) openPhone(index int) (*client.Client, error) {
 	store := &phoneStore{
 		walletStore:  walletStore{&lightclient.Checkpoint{Network: g.Network.ID, Document: current.Document}},
 		phoneTickets: phoneTickets{samples: &g.phones.tickets, homeShard: protocol.ShardID(homeShard)},
-		state:        client.SigningState{Fee: g.Scenario.Network.Fee, FeeEndsAt: current.Document.EndsAt},
 	}
-	if row.IsKeyed {
+	if store.isReturning = row.PhoneKind != benchmark.PhoneFirstContact; store.isReturning {
+		store.state = &client.SigningState{Fee: g.Scenario.Network.Fee, FeeEndsAt: current.Document.EndsAt}
 		store.state.KeyCount, _ = g.keyHistories[row.Sender].findPoint(row)
 	}
-	path := route{homeShard, g.Scenario.Network.GetShard(row.Recipient)}
+	return store, nil
+}
+
+// openPhone returns a client in the region of the sender of the row at index, and the function that closes it.
+func (g *Generator) openPhone(index int) (sdk *client.Client, closePhone func(), err error) {
+	row, network := &g.share.Rows[index], g.phones.network
+	store, err := g.newPhoneStore(row)
+	if err != nil {
+		return nil, nil, err
+	}
+	path := route{g.Scenario.Network.GetShard(row.Sender), g.Scenario.Network.GetShard(row.Recipient)}
 	recordLimit := sync.OnceFunc(func() {
 		g.mapsMutex.Lock()
 		defer g.mapsMutex.Unlock()
@@ -123,11 +135,22 @@ func (g *Generator) openPhone(index int) (*client.Client, error) {
 	})
 	options := client.Options{
 		Checkpoints: store,
-		DialGateway: g.phones.budget.wrapDialer(g.newDialer(homeShard, g.phones.link), path, recordLimit),
+		DialGateway: g.phones.budget.wrapDialer(g.newDialer(path.source, g.phones.link), path, recordLimit),
 		TLSConfig:   g.authority.NewClientConfig(),
 	}
-	g.configureDatagrams(index, &store.phoneTickets, &options)
-	return client.New(g.phones.network, options)
+	closeBrowser := func() {}
+	if row.PhoneKind == benchmark.PhoneBrowser {
+		network, options.DisableDatagrams = g.phones.fetch.network, true
+		options.DialGateway, closeBrowser = g.phones.fetch.openBrowser(g.Environment, options.DialGateway)
+	} else {
+		g.configureDatagrams(row, &options)
+		options.DialDatagrams = g.phones.budget.wrapDialer(options.DialDatagrams, path, recordLimit)
+	}
+	if sdk, err = client.New(network, options); err != nil {
+		closeBrowser()
+		return nil, nil, err
+	}
+	return sdk, func() { sdk.Close(); closeBrowser() }, nil
 }
 
 // payRow pays the content of the row at index under a generated key. It uses SubmitPayment, which is Account.Pay with

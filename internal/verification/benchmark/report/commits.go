@@ -105,6 +105,7 @@ func selectLastNodes(h *history.History, candidates []LastNode) []LastNode {
 	medianStarvedShare, medianCPUCores := newDistribution(starvedShares).P50, newDistribution(cpuCores).P50
 	slices.SortStableFunc(candidates, func(a, b LastNode) int { return cmp.Compare(b.Lag.P90, a.Lag.P90) })
 	candidates = candidates[:min(maxLastNodes, (len(candidates)+9)/10)]
+	candidates = slices.DeleteFunc(candidates, func(node LastNode) bool { return node.Lag.Max == 0 })
 	for index := range candidates {
 		node := &candidates[index]
 		faultIndex := slices.IndexFunc(h.Scenario.Faults, func(fault benchmark.Fault) bool { return fault.Targets(node.Name) })

@@ -105,10 +105,14 @@ func (c *blockClocks) computeLimit(index int, fsyncMillis Number) (limit Number)
 	if c.Rows[index].IsPhone {
 		limit = toMillis(c.Scenario.Load.PhoneRoundTrip.Microseconds())
 	}
-	if source == destination {
-		return limit + 7*getDelay(source) + 2*fsyncMillis
+	agreement := 2 * fsyncMillis
+	if len(c.Scenario.Network.Stakes) > 1 {
+		agreement += 3 * getDelay(source) // A proposal and two rounds of votes.
 	}
-	return limit + 9*getDelay(source) + 2*getDelay(destination) + 4*fsyncMillis
+	if source == destination {
+		return limit + 4*getDelay(source) + agreement
+	}
+	return limit + 3*getDelay(source) + 2*getDelay(destination) + 2*agreement
 }
 
 func (c *blockClocks) measurePhases(isCrossShard bool, fsyncMillis Number) (result TransferPhases) {

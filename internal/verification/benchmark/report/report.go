@@ -19,14 +19,15 @@ const formatVersion = 1
 
 var wholeRun = history.Interval{EndMicros: math.MaxInt64}
 
-// Report is the content of report.json. docs/operate/benchmarking.md defines each key.
+// Report is the content of report.json. docs/operate/benchmarking.md lists the main keys.
 type Report struct {
 	Version          int    `json:"version"`
 	Passed           bool   `json:"passed"`
 	SettledPerSecond Number `json:"settled_per_second"`
 	Latencies
-	Phones Latencies `json:"phones"`
-	Loads  []Load    `json:"loads"`
+	Phones  Latencies            `json:"phones"`
+	Clients map[string]Latencies `json:"clients"`
+	Loads   []Load               `json:"loads"`
 	// WithoutSlowLoads leaves out the rows of the slow and lost load processes.
 	WithoutSlowLoads Latencies                 `json:"without_slow_loads"`
 	Submissions      int                       `json:"submissions"`
@@ -106,7 +107,7 @@ func Build(h *history.History) *Report {
 	sections.Go(func() { r.Promises = check.CheckPromises(h) })
 	sections.Go(func() { r.Time = buildTime(h, r.Nodes) })
 	sections.Go(func() { r.addLatencies(h) })
-	sections.Go(func() { r.Timeline, r.Shards = buildTimeline(h), buildShards(h) })
+	sections.Go(func() { r.Timeline, r.Shards, r.Clients = buildTimeline(h), buildShards(h), measureClients(h) })
 	sections.Go(func() { r.Wakes, r.Stalls, r.Faults = buildWakes(h), buildStalls(h), buildFaults(h) })
 	sections.Go(func() { r.ByzantineTurns, r.CrashTrials = buildByzantineTurns(h), buildCrashTrials(h) })
 	r.addResults(h)

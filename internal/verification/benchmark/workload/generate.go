@@ -26,6 +26,7 @@ const (
 	streamNewAccounts   = math.MaxUint64 - 1
 	streamBalanceSample = math.MaxUint64 - 3
 	streamRetries       = math.MaxUint64 - 4
+	streamPhoneKinds    = math.MaxUint64 - 5
 	streamPhones        = math.MaxUint64 - 2
 )
 

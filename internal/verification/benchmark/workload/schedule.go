@@ -41,10 +41,11 @@ type Row struct {
 	KeyPoint uint32 // Of the first signing.
 	// Variant distinguishes transfers that share a nonce: 0 for the first, and then one per conflict.
 	// Two rows are the same signed transfer exactly if Sender, IsKeyed, Nonce and Variant are equal.
-	Variant uint16
-	Kind    Kind
-	IsKeyed bool
-	IsPhone bool // A client of its own sends it.
+	Variant   uint16
+	Kind      Kind
+	IsKeyed   bool
+	IsPhone   bool // A client of its own sends it.
+	PhoneKind benchmark.PhoneKind
 }
 
 // IsWellFormed reports whether the row has a valid signature and amount.
@@ -122,9 +123,12 @@ func (s *Schedule) listRowsForSenders(isSelected func(sender uint32) bool) iter.
 
 func assignPhones(s *benchmark.Scenario, rows iter.Seq[Row]) iter.Seq[Row] {
 	return func(yield func(Row) bool) {
-		random := newPopulation(s, streamPhones)
+		random, kindRandom := newPopulation(s, streamPhones), newPopulation(s, streamPhoneKinds)
 		for row := range rows {
 			row.IsPhone = int(row.Sender) >= s.Network.Firms && random.Float64() < s.Load.PhoneShare
+			if row.IsPhone {
+				row.PhoneKind = s.Load.SelectPhoneKind(kindRandom.Float64())
+			}
 			if !yield(row) {
 				return
 			}

@@ -195,6 +195,7 @@ func TestPhonesSendTheirShareOfWalletRowsAndChangeNothingElse(t *testing.T) {
 	s, schedule := newSchedule(t, "load.keyed_share=0.5", "load.phone_share=0.25")
 	rows := slices.Collect(schedule.ListRows())
 	var walletCount, phoneCount float64
+	var kindCounts [4]float64
 	for index, row := range rows {
 		if int(row.Sender) < s.Network.Firms {
 			require.False(t, row.IsPhone, "row %d is a firm's", index)
@@ -202,10 +203,16 @@ func TestPhonesSendTheirShareOfWalletRowsAndChangeNothingElse(t *testing.T) {
 		}
 		if walletCount++; row.IsPhone {
 			phoneCount++
+			kindCounts[row.PhoneKind]++
 		}
-		rows[index].IsPhone = false
+		rows[index].IsPhone, rows[index].PhoneKind = false, 0
 	}
 	assert.InDelta(t, 0.25, phoneCount/walletCount, 0.01)
+	for kind, expected := range map[benchmark.PhoneKind]float64{
+		benchmark.PhoneReturning: 0.8, benchmark.PhoneFirstContact: 0.05, benchmark.PhoneBrowser: 0.1, benchmark.PhoneUDPBlocked: 0.05,
+	} {
+		assert.InDelta(t, expected, kindCounts[kind]/phoneCount, 0.01, kind)
+	}
 	assert.True(t, slices.Equal(slices.Collect(baseline.ListRows()), rows))
 }
 
