@@ -33,3 +33,42 @@ All 36 seeded faults of `TestDoctoredHistoriesFail` are also run beside a lost a
 
 `scenarios/load-faults.toml` pauses one of four processes for 12 s and kills another. In one run on four cores no promise was violated, and all 23,086 undecided facts named one of the two.
 The same-shard p99 was infinite with their rows, and 165 ms without.
+
+## Scale
+
+`national-full.toml` has 200 million accounts and 30 million transfers. Each load process kept about 130 bytes per account in arrays, and the merge signed every transfer again for its ID.
+
+| Part | Now |
+| --- | --- |
+| A load process | About 260 bytes per row of its own share, one bit per account, and keys derived on demand. |
+| IDs | Each process writes them to a file of their own, which no check needs. They are 32 bytes per row, and the record about 5 to 11. |
+| The merge | It decodes one record at a time. The checks number the named accounts by a bitmap's ranks. |
+| A node's host | It derives only its own shard, and no longer lists the other shards' accounts to sum them. |
+| Final balances | A seeded sample and the busiest accounts. Every row is still checked against its blocks, its sender's funds and its channel. |
+
+`BenchmarkMergeOfTheNationalPeak` merges synthetic records of that scenario, on four cores that other work shared. Each row is one run.
+
+| Build | Seconds | CPU seconds | Peak MiB |
+| --- | --- | --- | --- |
+| One record at a time, and ranks | 230 | 223 | 11,309 |
+| Also concurrent sections, 32-bit samples and a GC target of 15% | 132 | 187 | 7,398 |
+
+An account's key costs 10 µs, so `inventory` needs a computed 2,000 core-seconds for 200 million, and each node's host 125 for its shard. A table of 8,192 multiples of the base point with shared
+inversions took 5.8 to 6.7 µs. That did not justify a second implementation of the curve, and it is not in the history.
+
+## Real clients
+
+| Client | Rejected | Chosen |
+| --- | --- | --- |
+| A browser | The native SDK without datagrams uses HTTP/1.1, which costs a gateway less than a browser's HTTP/2. The page's own module under Node.js cannot run thousands at once. | The native SDK hands each request to a stand-in for `fetch`, with one HTTP/2 connection per browser and gateway. Its hedge after 1 s differs from the page's 1.5 s. |
+| A first contact | Starting from the genesis makes 5% of all payments a wake-up. | It has the current stake document, and no fee, key count or ticket. |
+| A forwarded credit | The recipient's own feed would add its delay, and hide a race. | The forward leaves when the payer's client has verified the credit, so a chain of forwards shares one load process. |
+| A hot region | Shifting both accounts to the hot shard breaks where firms do not divide evenly. | Drawing again until the sender's shard fits. |
+
+One run of `phones-small.toml` with two shards of four validators, 400 transfers/s, a round trip of 80 ms and 0.5% loss gave these same-shard p50s: 143 ms for returning phones, 328 for browsers,
+685 for first contacts and 1,007 where UDP is blocked.
+
+## A rehearsal on 13 hosts
+
+Each host had its own network namespace on one machine. One load host was killed, and another stopped, both from outside. With a stop of 12 s, and with one of 40 s that outlasted the run, nothing was violated.
+The second showed that a process which resumed after the drain still sent one group of rows, which is fixed.
