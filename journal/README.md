@@ -22,6 +22,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Dissemination: batches ahead of proposals, or full blocks](dissemination.md)
 - [A gateway that reaches no leader](undelivered-batches.md)
 - [Validators that trail the quorum](trailing-validators.md)
+- [Votes clock the leader, and the leader clocks the gateways](self-clocking.md)
 - [Staking rules that the design left open](staking.md)
 - [Relay: subscriptions by the destination's leaders](relay.md)
 - [Directory: contacts push, everyone pulls, and each shard keeps its own history](directory.md)
@@ -70,6 +71,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Memory of a large state, and the cost of a checkpoint](state-memory.md)
 - [Reading idle accounts from the checkpoint](paged-state.md)
 - [Peer links: no heartbeats, instances in place of deduplication](peer-links.md)
+- [Fewer packets](packets.md)
 - [What broke on separate machines](fleet.md)
 
 ## Gateways and phones
