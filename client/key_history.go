@@ -18,7 +18,7 @@ import (
 const keyRefreshInterval = 250 * time.Millisecond
 
 // awaitedRefreshInterval is the least time between the starts of two refreshes, so that concurrent calls share one.
-const awaitedRefreshInterval = 50 * time.Millisecond
+const awaitedRefreshInterval = 10 * time.Millisecond
 
 // maxIndexRepairs exceeds the number of an index's files, so only a disk that keeps failing reaches it.
 const maxIndexRepairs = 10

@@ -41,3 +41,23 @@ payments silently. Starting at the first one only repeats them. Batches would ra
 
 One receipt suffices: a certified credit names the sender, and implies the debit. A chain from the genesis verifies offline, but retired keys could forge it. Asking a gateway for the
 receipt again would fail once it is deleted. Every account read proves that a given header is an ancestor, even for an absent account, so the verifier reads a random address.
+
+## Net positions
+
+Joining each credit with its debit needs a table of everything in flight, and leaves a payment of a stalled shard with one side. A credit cannot fail, so the export derives it from the debit,
+and only marks it as in flight. Each block's derived payments are checked against its local credits and outbox entries, so that a new kind of transfer fails the export instead of
+missing from it. Formatting a payment's two rows takes 3.5 µs, half of it for the addresses.
+
+## The floor of 50 ms
+
+Once a block took about 10 ms, a payment, a paid request and a refund through the proxy all took 50 ms, and the command was as fast despite its start. Each call awaits a refresh of the key
+index, and those were at least 50 ms apart. At 10 ms an account makes at most 100 such reads a second. `BenchmarkCheckout` on 2 shared cores, alternating, with each run's median:
+
+| Through the proxy | 50 ms | 10 ms |
+| --- | --- | --- |
+| A payment after the previous one | 50.6, 51.0, 50.9 ms | 18.9, 10.4, 17.2 ms |
+| Paying a request | 50.2, 57.6, 50.3 ms | 40.1, 23.1, 39.8 ms |
+| A refund | 50.7, 47.3, 50.6 ms | 18.6, 11.1, 15.9 ms |
+| 64 callers of 20 payments | 2.29, 2.30, 2.53 s | 2.08, 1.90, 1.95 s |
+
+Why a request gains less is not known. It is measured just after the 64 callers.

@@ -79,6 +79,16 @@ func BenchmarkCheckout(b *testing.B) {
 	measure("proxy: payment", repeatCount, func(index int) {
 		call(payerProxy, "/v1/payments", fmt.Sprint("p", index), fmt.Sprintf(`{"recipient":%q,"amount":"1"}`, shop))
 	})
+	measure("proxy: 64 callers of 20 payments", 3, func(round int) {
+		for caller := range 64 {
+			payments.Go(func() {
+				for index := range 20 {
+					call(payerProxy, "/v1/payments", fmt.Sprint(round, caller, index), fmt.Sprintf(`{"recipient":%q,"amount":"1"}`, shop))
+				}
+			})
+		}
+		payments.Wait()
+	})
 	measure("proxy: request", repeatCount, func(index int) {
 		links[index] = call(shopProxy, "/v1/requests", "", `{"amount":"5000"}`)["link"].(string)
 	})
