@@ -98,9 +98,9 @@ func (e *exchange) handleRepeat(now time.Time, from path, request *datagram.Requ
 }
 
 // start requires the mutex. It sends nothing if a result is due soon.
-func (e *exchange) start(request *datagram.Request) {
+func (e *exchange) start(client *httplimit.Client, request *datagram.Request) {
 	config := &e.server.config
-	client, refusal := config.Limiter.AdmitDatagramRequest(e.session.Origin)
+	refusal := config.Limiter.CheckDatagramRate(e.session.Origin)
 	e.ctx = httplimit.WithClient(e.server.ctx, client)
 	e.lease = e.server.table.memory.NewLease(client.SelectSource(), e.revoke)
 	options := submission.Options{

@@ -33,7 +33,9 @@ const (
 	admittedCost = 500 * time.Microsecond
 	// maxRejectionsPerSecond bounds the responses to strangers. A client without one uses HTTPS after its timeout.
 	maxRejectionsPerSecond = 2000
-	maintenanceInterval    = 5 * time.Second
+	// maxBlockGap exceeds the time between the blocks of a shard that has transfers.
+	maxBlockGap         = 200 * time.Millisecond
+	maintenanceInterval = 5 * time.Second
 )
 
 // Shard is what the server needs to know about a stall.
@@ -78,7 +80,7 @@ type Server struct {
 	tasks        sync.WaitGroup
 	backlogCount atomic.Int64 // The exchanges at the end of the newest stall.
 
-	newCount, repeatedCount, invalidCount prometheus.Counter
+	newCount, repeatedCount, invalidCount, droppedCount prometheus.Counter
 }
 
 // Listen returns a server for the UDP address. The caller must run it.
@@ -89,13 +91,14 @@ func Listen(ctx context.Context, address string, config Config) (*Server, error)
 	}
 	factory := promauto.With(config.Registerer)
 	counts := factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "nalora_gateway_datagrams_total", Help: "Received datagrams: new requests, repeated ones, and invalid or replayed ones.",
+		Name: "nalora_gateway_datagrams_total",
+		Help: "Received datagrams: new requests, repeated ones, invalid or replayed ones, and those beyond their origin's share.",
 	}, []string{"kind"})
 	s := &Server{
 		config: config, sockets: sockets, tokens: newTokenSigner(), table: newTable(config.TableBytes), queue: newReadyQueue(),
 		rejections: rate.NewLimiter(maxRejectionsPerSecond, maxRejectionsPerSecond),
 		newCount:   counts.WithLabelValues("new"), repeatedCount: counts.WithLabelValues("repeated"),
-		invalidCount: counts.WithLabelValues("invalid"),
+		invalidCount: counts.WithLabelValues("invalid"), droppedCount: counts.WithLabelValues("dropped"),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "nalora_gateway_waiting_datagrams", Help: "Datagram requests that wait for a result."},
 		func() float64 { return float64(s.table.countExchanges()) })
@@ -203,6 +206,12 @@ func (s *Server) handlePacket(packet []byte, from path) time.Duration {
 		from.sendPackets(datagram.FormatRejection(&sealed.ID))
 		return repeatCost
 	}
+	client := s.config.Limiter.FindDatagramClient(session.Origin)
+	// A shard that makes no blocks has no results with which a mobile network could pay.
+	if view := s.config.Follower.GetView(); view != nil && now.Sub(view.ArrivedAt) < maxBlockGap && !client.TryChargeDatagram() {
+		s.droppedCount.Inc()
+		return readCost
+	}
 	candidate := &exchange{server: s, key: computeExchangeKey(&sealed.ID, &keys), id: sealed.ID, replyKey: keys.Reply, session: session}
 	candidate.mutex.Lock()
 	defer candidate.mutex.Unlock()
@@ -211,6 +220,6 @@ func (s *Server) handlePacket(packet []byte, from path) time.Duration {
 	}
 	s.newCount.Inc()
 	candidate.acceptRequest(now, from, request)
-	candidate.start(request)
+	candidate.start(client, request)
 	return exchangeCost
 }

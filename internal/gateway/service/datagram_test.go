@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"net"
 	"net/netip"
 	"path/filepath"
@@ -310,7 +311,7 @@ func TestWaitingExchangesNeedNoGoroutineAndAboutTheirCharge(t *testing.T) {
 				p.request = datagram.Request{Watch: &datagram.Watch{Height: f.appliedHeight}}
 			}
 			rand.Read(p.id[:])
-			p.request.Counter = 1
+			p.request.Counter, p.grant = 1, f.issueGrant(fmt.Sprint("192.0.2.", index%8))
 			p.requireWaiting()
 			for len(f.batches) > 0 {
 				<-f.batches
