@@ -10,7 +10,9 @@ import (
 	"github.com/nalora/nalora/internal/core/ledger/addressorder"
 	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
 	"github.com/nalora/nalora/internal/core/ledger/commitment"
+	"github.com/nalora/nalora/internal/core/ledger/paged"
 	"github.com/nalora/nalora/internal/core/ledger/pagestore"
+	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
 	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
@@ -36,6 +38,9 @@ type CheckpointOpener struct {
 	order     *addressorder.StoredRun
 	pageRoots []commitment.Roots
 	prefixes  []uint64 // Of the accounts that the increments have created.
+	// entries and entryRoots hold the content of one record.
+	entries    []pagestore.Entry
+	entryRoots []commitment.Roots
 }
 
 // NewCheckpointOpener returns an opener of the state at trustedHeader, given the checkpoint's last manifest.
@@ -52,7 +57,7 @@ func NewCheckpointOpener(
 	}
 	o.setNewestManifest(newest)
 	o.table.GrowTable(newest.version.CountRecords())
-	o.order, o.pageRoots = new(addressorder.StoredRun), make([]commitment.Roots, recordstore.CountPages(o.table.Size))
+	o.order, o.pageRoots = new(addressorder.StoredRun), paged.MakeSlice[commitment.Roots](recordstore.CountPages(o.table.Size))
 	return o, nil
 }
 
@@ -69,6 +74,7 @@ func (o *CheckpointOpener) AddSummaryRecord(record []byte) (err error) {
 		o.prefixes = append(o.prefixes, created...)
 	case hasDomain(record, checkpointio.TagPageEntries):
 		err = codec.Decode(record, (*pageEntryDecoder)(o))
+		o.applyEntries()
 	}
 	return o.wrapError(err)
 }
@@ -97,14 +103,23 @@ func (d *pageEntryDecoder) Code(c *codec.Codec) {
 			c.Failf("extent of %d bytes of page %d does not fit a state of %d pages", entry.ByteCount, entry.PageIndex, len(d.pageRoots))
 			return
 		default:
-			d.table.AddEntry(&entry)
-			stored := &d.pageRoots[entry.PageIndex]
-			if stored.Accounts = roots.Accounts; !roots.Links.IsZero() {
-				stored.Links = roots.Links
-			}
+			d.entries, d.entryRoots = append(d.entries, entry), append(d.entryRoots, roots)
 		}
 	}
 	c.SkipRest()
+}
+
+// applyEntries empties entries and entryRoots.
+func (o *CheckpointOpener) applyEntries() {
+	o.table.AddEntries(o.entries)
+	for position := range o.entries {
+		prefetch.Value(&o.pageRoots[o.entries[min(position+prefetch.BatchSize, len(o.entries)-1)].PageIndex])
+		stored, roots := &o.pageRoots[o.entries[position].PageIndex], &o.entryRoots[position]
+		if stored.Accounts = roots.Accounts; !roots.Links.IsZero() {
+			stored.Links = roots.Links
+		}
+	}
+	o.entries, o.entryRoots = o.entries[:0], o.entryRoots[:0]
 }
 
 // Finish verifies the roots of all pages against the trusted header, on at most coreCount cores. It returns the state, and the

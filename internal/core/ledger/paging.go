@@ -32,8 +32,8 @@ func (c *ChangeSet) Release() {
 func (s *State) ExtendPageTable(table *PageTable, encoder *CheckpointEncoder) {
 	s.accounts.ExtendCheckpoint(func() {
 		table.GrowTable(encoder.snapshot.view.Size)
-		for index := range uint32(encoder.entries.Len()) {
-			table.AddEntry(encoder.entries.GetElement(index))
+		for entries := range encoder.entries.ListPages() {
+			table.AddEntries(entries)
 		}
 		if encoder.order != nil {
 			table.SetOrder(encoder.order)

@@ -21,6 +21,9 @@ const (
 // SetResidentLimit makes a table with a checkpoint keep about maxResidentCount accounts in memory, also while a block executes.
 // One call evicts for a few milliseconds at most, and later loads continue that.
 func (t *Table) SetResidentLimit(maxResidentCount int) {
+	if t.pager.maxResidentCount == 0 && t.pager.absentCount > 0 {
+		t.index.reserveCapacity(min(t.Size, maxResidentCount))
+	}
 	t.pager.maxResidentCount = max(1, maxResidentCount)
 	t.evictPages()
 }

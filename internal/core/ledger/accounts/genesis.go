@@ -142,10 +142,10 @@ func (b *genesisBuilder) writeSpans(begin, end int, writer checkpointio.RecordWr
 		return err
 	})
 	for index := 0; index < len(encoded) && err == nil; index++ {
-		for _, entry := range encoded[index].Entries {
-			entry.Position += writer.GetPosition()
-			stored.AddEntry(&entry)
+		for position := range encoded[index].Entries {
+			encoded[index].Entries[position].Position += writer.GetPosition()
 		}
+		stored.AddEntries(encoded[index].Entries)
 		err = writer.WriteRecord(encoded[index].Output.Buffer())
 	}
 	return err

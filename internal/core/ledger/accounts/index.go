@@ -43,11 +43,7 @@ func newAccountIndex(store *recordstore.Store, coreCount int) *accountIndex {
 		}
 	})
 	parallel.RunIndexes(coreCount, indexPartitionCount, func(partition int) {
-		keyCount := 0
-		for index := range groups {
-			keyCount += len(groups[index][partition])
-		}
-		set := hashtable.NewSet((keyCount+32)*(4*indexPartitionCount+partition)/(4*indexPartitionCount), maxLoad)
+		set := hashtable.NewSet(computeCapacity(store.Size, partition), maxLoad)
 		for index := range groups {
 			for _, slot := range groups[index][partition] {
 				set.InsertSlot(slot)
@@ -56,6 +52,18 @@ func newAccountIndex(store *recordstore.Store, coreCount int) *accountIndex {
 		x.partitions[partition] = set
 	})
 	return x
+}
+
+// computeCapacity returns the keys for which partition has capacity in an index of accountCount accounts.
+func computeCapacity(accountCount, partition int) int {
+	return (accountCount/indexPartitionCount + 16) * (4*indexPartitionCount + 16 + partition) / (4 * indexPartitionCount)
+}
+
+// reserveCapacity spares an index that is about to hold accountCount accounts its growth in many steps.
+func (x *accountIndex) reserveCapacity(accountCount int) {
+	for partition := range x.partitions {
+		x.partitions[partition].ReserveCapacity(computeCapacity(accountCount, partition))
+	}
 }
 
 func (x *accountIndex) hashKey(keyHash *[20]byte) uint64 {

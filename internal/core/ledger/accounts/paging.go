@@ -73,9 +73,10 @@ func (t *Table) UseCheckpoint(stored *pagestore.Table, changes *ChangeSet) {
 	}
 }
 
-// IsNonResident reports whether address is of this shard, and its account does not exist or is not in memory.
+// IsNonResident reports whether address is of this shard, and its account does not exist or is not in memory. It reads no record, and so
+// errs for about one such address in 40,000 at 12.5 million accounts.
 func (t *Table) IsNonResident(address *protocol.Address) bool {
-	return address.Shard == t.Shard && t.index.findRecord(&t.Store, &address.KeyHash) == listHeadIndex
+	return address.Shard == t.Shard && t.index.guessRecord(t.index.hashKey(&address.KeyHash)) == listHeadIndex
 }
 
 // LoadAccounts loads those accounts that exist at the results of getAddress for the positions below count, for which isNeeded holds
@@ -89,8 +90,7 @@ func (t *Table) LoadAccounts(count int, getAddress func(position int) *protocol.
 		}
 		t.PrefetchSlots(batch)
 		for offset, address := range batch {
-			isUnknown := address.Shard == t.Shard && t.index.guessRecord(t.index.hashKey(&address.KeyHash)) == listHeadIndex
-			if isUnknown && (isNeeded == nil || isNeeded(begin+offset)) {
+			if t.IsNonResident(address) && (isNeeded == nil || isNeeded(begin+offset)) {
 				unknown = append(unknown, *address)
 			}
 		}
@@ -155,6 +155,7 @@ func (t *Table) allocatePages(pageIndexes []uint32) []pagestore.Page {
 func (t *Table) newBatch(pages []pagestore.Page) *pagestore.Batch {
 	for position := range pages {
 		page := &pages[position]
+		t.tree.PrefetchRoots(pages[min(position+prefetch.BatchSize, len(pages)-1)].Index)
 		page.Roots, page.Delta = t.tree.GetPageRoots(page.Index), t.pager.deltas[page.Index]
 	}
 	return t.pager.stored.NewBatch(t.Shard, t.tree.Layout, pages)

@@ -10,6 +10,7 @@ import (
 	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
 	"github.com/nalora/nalora/internal/core/ledger/commitment"
 	"github.com/nalora/nalora/internal/core/ledger/pagestore"
+	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
 )
@@ -71,14 +72,16 @@ func (t *Table) NewIncrementView(stored *pagestore.Table, changes *ChangeSet) *V
 	}
 	tree, _ := t.getCommittedTree()
 	isMigrated := tree.Layout != changes.initialLayout
-	v.selected.GrowSet(v.Size)
 	for pageIndex := range uint32(recordstore.CountPages(v.Size)) {
-		recordMask := changes.modified.GetPageMask(pageIndex) & (1<<min(pageLength, v.Size-int(pageIndex)*pageLength) - 1)
-		if recordMask != 0 {
-			v.selected.InsertPageMask(pageIndex, stored.SelectRecords(pageIndex, recordMask, maxExtentCount))
-		}
-		if recordMask != 0 || isMigrated {
+		if isMigrated || changes.modified.GetPageMask(pageIndex) != 0 {
 			v.Pages = append(v.Pages, pageIndex)
+		}
+	}
+	v.selected.GrowSet(v.Size)
+	for position, pageIndex := range v.Pages {
+		stored.PrefetchPage(v.Pages[min(position+prefetch.BatchSize, len(v.Pages)-1)])
+		if recordMask := changes.modified.GetPageMask(pageIndex) & v.getCommittedMask(pageIndex); recordMask != 0 {
+			v.selected.InsertPageMask(pageIndex, stored.SelectRecords(pageIndex, recordMask, maxExtentCount))
 		}
 	}
 	v.Roots = make([]commitment.Roots, len(v.Pages))
@@ -96,6 +99,7 @@ func (v *View) register() {
 	t := v.table
 	tree, undoLogs := t.getCommittedTree()
 	for position := range v.Roots {
+		tree.PrefetchRoots(v.GetPageIndex(min(position+prefetch.BatchSize, len(v.Roots)-1)))
 		if pageIndex := v.GetPageIndex(position); int(pageIndex) < v.Size/pageLength {
 			v.Roots[position] = tree.GetPageRoots(pageIndex)
 		}
@@ -142,10 +146,14 @@ func (v *View) findRoots(pageIndex uint32) *commitment.Roots {
 	return &v.Roots[position]
 }
 
+func (v *View) getCommittedMask(pageIndex uint32) uint32 {
+	return math.MaxUint32 >> max(0, int(pageIndex+1)*pageLength-v.Size)
+}
+
 // GetRecordMask returns the records that v has of the page at pageIndex.
 func (v *View) GetRecordMask(pageIndex uint32) uint32 {
 	if v.Pages == nil {
-		return math.MaxUint32 >> max(0, int(pageIndex+1)*pageLength-v.Size)
+		return v.getCommittedMask(pageIndex)
 	}
 	return v.selected.GetPageMask(pageIndex)
 }
@@ -241,6 +249,7 @@ func (v *View) copyResidentPages(copied *recordstore.Store, scope CopyScope) (ba
 		panic("ledger: read of a released part of a snapshot")
 	}
 	var absentPages []pagestore.Page
+	v.prefetchSelected(span)
 	for offset := range uint32(recordstore.CountPages(copied.Size)) {
 		pageIndex := uint32(span*PagesPerSpan) + offset
 		switch recordMask, records := v.GetRecordMask(pageIndex), live.Pages[pageIndex]; {
@@ -268,4 +277,14 @@ func (v *View) copyResidentPages(copied *recordstore.Store, scope CopyScope) (ba
 		return nil, nil
 	}
 	return live.newBatch(absentPages), saved
+}
+
+// prefetchSelected lets the cache misses of an increment's resident records in span overlap.
+func (v *View) prefetchSelected(span int) {
+	for pageIndex := span * PagesPerSpan; v.Pages != nil &&
+		pageIndex < min((span+1)*PagesPerSpan, recordstore.CountPages(v.Size)); pageIndex++ {
+		for mask := v.selected.GetPageMask(uint32(pageIndex)); mask != 0 && v.table.Pages[pageIndex] != nil; mask &= mask - 1 {
+			prefetch.Value(v.table.GetRecord(uint32(pageIndex*pageLength + bits.TrailingZeros32(mask))))
+		}
+	}
 }

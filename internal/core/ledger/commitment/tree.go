@@ -44,6 +44,15 @@ func (t *Tree) GetPageRoots(pageIndex uint32) (roots Roots) {
 	return roots
 }
 
+// PrefetchRoots prefetches the result of GetPageRoots.
+func (t *Tree) PrefetchRoots(pageIndex uint32) {
+	if int(pageIndex) < t.CountRecords()/pageLength {
+		if t.accounts.PrefetchNode(merkle.PageLevel, pageIndex); t.links != nil {
+			t.links.PrefetchNode(0, pageIndex)
+		}
+	}
+}
+
 // SwapNodes replaces the nodes of the page at pageIndex, and returns the previous ones. Either can be nil.
 func (t *Tree) SwapNodes(pageIndex uint32, nodes *merkle.Page) (previous *merkle.Page) {
 	previous = t.accounts.GetPage(pageIndex)

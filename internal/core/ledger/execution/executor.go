@@ -57,14 +57,15 @@ func (x *Executor) CheckTransaction(parent *Version, transaction *protocol.Trans
 	return err
 }
 
-// PrefetchSenders loads what CheckTransaction reads for a few dozen transactions.
+// PrefetchSenders loads what CheckTransaction reads for a few dozen transactions, and the index slots of their recipients.
 func (x *Executor) PrefetchSenders(transactions []*protocol.Transaction) {
 	x.loadSenders(transactions)
-	senders := make([]*protocol.Address, 0, 2*prefetch.BatchSize)
+	senders, recipients := make([]*protocol.Address, 0, 2*prefetch.BatchSize), make([]*protocol.Address, 0, 2*prefetch.BatchSize)
 	for _, transaction := range transactions {
-		senders = append(senders, &transaction.Sender)
+		senders, recipients = append(senders, &transaction.Sender), append(recipients, &transaction.Recipient)
 	}
 	x.accounts.PrefetchSlots(senders)
+	x.accounts.PrefetchSlots(recipients)
 	x.accounts.PrepareLookups(senders)
 	x.prefetchPaymentKeys(transactions)
 }

@@ -18,7 +18,9 @@ type Slot struct{ Hash, Value uint32 }
 
 // NewSet returns an empty set with the capacity for keyCount keys.
 func NewSet(keyCount, maxLoad int) Set {
-	return Set{slots: paged.MakeSlice[Slot](keyCount*FullLoad/maxLoad + 2), maxLoad: int32(maxLoad)}
+	s := Set{maxLoad: int32(maxLoad)}
+	s.ReserveCapacity(keyCount)
+	return s
 }
 
 // CountKeys returns the number of keys.
@@ -72,15 +74,26 @@ func (s *Set) findPosition(hash uint32, expected Slot) int {
 // InsertSlot adds a slot that s does not contain.
 func (s *Set) InsertSlot(slot Slot) {
 	if s.keyCount++; FullLoad*int(s.keyCount) > int(s.maxLoad)*len(s.slots) {
-		previous := s.slots
-		s.slots = paged.MakeSlice[Slot](len(previous) + len(previous)/4 + 8)
-		for _, moved := range previous {
-			if moved.Hash != 0 {
-				s.slots[s.findPosition(moved.Hash, Slot{})] = moved
-			}
-		}
+		s.resizeSlots(len(s.slots) + len(s.slots)/4 + 8)
 	}
 	s.slots[s.findPosition(slot.Hash, Slot{})] = slot
+}
+
+// ReserveCapacity makes s hold keyCount keys without growing.
+func (s *Set) ReserveCapacity(keyCount int) {
+	if slotCount := keyCount*FullLoad/int(s.maxLoad) + 2; slotCount > len(s.slots) {
+		s.resizeSlots(slotCount)
+	}
+}
+
+func (s *Set) resizeSlots(slotCount int) {
+	previous := s.slots
+	s.slots = paged.MakeSlice[Slot](slotCount)
+	for _, moved := range previous {
+		if moved.Hash != 0 {
+			s.slots[s.findPosition(moved.Hash, Slot{})] = moved
+		}
+	}
 }
 
 // DeleteSlot removes a slot that s contains, and moves back each later slot whose search passes the emptied one.

@@ -2,6 +2,7 @@ package merkle
 
 import (
 	"github.com/nalora/nalora/internal/core/ledger/paged"
+	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/digest"
 )
@@ -85,6 +86,12 @@ func (t *PagedTree) Size() uint64 { return uint64(t.size) }
 func (t *PagedTree) ReadNode(level uint8, index uint64) protocol.Hash {
 	nodes := t.getLevel(int(level))
 	return *nodes.getNode(uint32(index))
+}
+
+// PrefetchNode prefetches the result of ReadNode.
+func (t *PagedTree) PrefetchNode(level uint8, index uint32) {
+	nodes := t.getLevel(int(level))
+	prefetch.Value(nodes.getNode(index))
 }
 
 // ComputeTree returns the commitment to the leaves.

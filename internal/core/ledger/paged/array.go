@@ -1,7 +1,10 @@
 // Package paged provides an array that grows in constant time, because it never copies more than one page.
 package paged
 
-import "slices"
+import (
+	"iter"
+	"slices"
+)
 
 // PageLength is the number of elements in a full page. It is even, so elements 2n and 2n+1 are adjacent in memory.
 const PageLength = 1 << 15
@@ -28,6 +31,15 @@ func (a *Array[Element]) GetElement(index uint32) *Element {
 // GetPair returns the elements at 2*pairIndex and 2*pairIndex+1.
 func (a *Array[Element]) GetPair(pairIndex uint32) *[2]Element {
 	return (*[2]Element)(a.pages[2*pairIndex/PageLength][2*pairIndex%PageLength:])
+}
+
+// ListPages yields the elements in consecutive slices.
+func (a *Array[Element]) ListPages() iter.Seq[[]Element] {
+	return func(yield func([]Element) bool) {
+		for index := 0; index*PageLength < a.length && yield(a.pages[index][:min(PageLength, a.length-index*PageLength)]); {
+			index++
+		}
+	}
 }
 
 // Resize sets the number of elements. An added element is zero, unless an earlier Resize has dropped it.

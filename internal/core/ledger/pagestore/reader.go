@@ -10,6 +10,7 @@ import (
 	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
 	"github.com/nalora/nalora/internal/core/ledger/commitment"
 	"github.com/nalora/nalora/internal/core/ledger/merkle"
+	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -52,6 +53,7 @@ type Batch struct {
 func (t *Table) NewBatch(shard protocol.ShardID, layout protocol.StateLayout, pages []Page) *Batch {
 	b := &Batch{Pages: pages, storage: t.Storage, shard: shard, layout: layout, size: t.Size, extents: make([]Extent, 0, 3*len(pages))}
 	for position := range pages {
+		t.PrefetchPage(pages[min(position+prefetch.BatchSize, len(pages)-1)].Index)
 		pages[position].firstExtent = len(b.extents)
 		b.extents = append(b.extents, t.listExtents(pages[position].Index)...)
 		pages[position].endExtent = len(b.extents)

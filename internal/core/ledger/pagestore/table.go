@@ -7,6 +7,7 @@ import (
 	"github.com/nalora/nalora/internal/core/ledger/addressorder"
 	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
 	"github.com/nalora/nalora/internal/core/ledger/paged"
+	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 )
 
@@ -59,8 +60,22 @@ func (t *Table) listExtents(pageIndex uint32) []Extent {
 	return extents[:count]
 }
 
-// AddEntry adds the newest extent of a page, and drops those that it makes obsolete.
-func (t *Table) AddEntry(entry *Entry) {
+// PrefetchPage prefetches what the other methods read for the page at pageIndex, if the table has that.
+func (t *Table) PrefetchPage(pageIndex uint32) {
+	if int(pageIndex) < t.extents.Len() {
+		prefetch.Value(t.extents.GetElement(pageIndex))
+	}
+}
+
+// AddEntries adds the newest extents of pages in order, and drops those that they make obsolete.
+func (t *Table) AddEntries(entries []Entry) {
+	for position := range entries {
+		t.PrefetchPage(entries[min(position+prefetch.BatchSize, len(entries)-1)].PageIndex)
+		t.addEntry(&entries[position])
+	}
+}
+
+func (t *Table) addEntry(entry *Entry) {
 	if entry.RecordMask == 0 {
 		return
 	}
