@@ -112,17 +112,17 @@ func (e *execution) finishBlock() (keyChange recentkeys.Change) {
 	// The tasks of one call share no variable that one of them writes.
 	parallel.Run(e.coreCount,
 		e.receipts.hashRemaining,
-		func() { header.BodyHash = body.ComputeHashFromIDs(e.transactionIDs) },
 		func() { private.Secret = advanceSecret(private.Secret, body.Slices, e.transactionIDs) },
+	)
+	parallel.Run(e.coreCount,
+		func() { e.accounts.FinishBlock(&private.Secret, e.coreCount) },
 		func() {
 			keyChange = e.recentKeys.FinishBlock(header.Time, e.rules.RecentKeyLifetime)
 			private.RecentKeysHash = protocol.HashValue(&e.recentKeys.Queue)
 		},
-		e.extendOutboxes,
-	)
-	parallel.Run(e.coreCount,
-		func() { e.accounts.FinishBlock(&private.Secret, e.coreCount) },
 		func() { header.Receipts = e.receipts.buildTree(e.result) },
+		func() { header.BodyHash = body.ComputeHashFromIDs(e.transactionIDs) },
+		e.extendOutboxes,
 	)
 	header.Accounts = e.accounts.ComputeTree()
 	e.version.completeHeader(e.parent)

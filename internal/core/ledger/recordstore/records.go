@@ -19,19 +19,17 @@ const (
 	ListHeadIndex = 0
 )
 
-// Record holds the fields that every account has. It contains no pointer.
+// Record holds the fields that every account has. It contains no pointer. Execution reads only its first 56 bytes.
 type Record struct {
-	KeyHash [20]byte
-	// LastUnhashed is the account's newest receipt that is not yet hashed. It is 0 between blocks.
-	LastUnhashed ReceiptSlot
+	KeyHash      [20]byte
+	Flags        Flags
 	Balance      uint64
 	HighestNonce uint64
 	EntryCount   uint64
+	PaymentKeys  protocol.KeyChain
 	EntryHash    protocol.Hash
 	LinkHash     protocol.Hash
-	PaymentKeys  protocol.KeyChain
 	Blind        Blind // Unused in protocol.LayoutPlain.
-	Flags        Flags
 }
 
 // Flags is the part of a Record that no hash covers.
@@ -258,9 +256,6 @@ func (s *Store) WriteAccount(index uint32, account *protocol.Account, linkHash p
 		s.SetExtension(index, new(extended))
 	}
 }
-
-// ReceiptSlot is one more than the index of a receipt of the executing block, or 0.
-type ReceiptSlot uint32
 
 // PrefetchRecords prefetches the records at indexes.
 func (s *Store) PrefetchRecords(indexes []uint32) {
