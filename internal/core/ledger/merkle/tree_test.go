@@ -22,14 +22,14 @@ func makeLeaves(first, count int) []protocol.Hash {
 
 func TestUpdateMatchesARebuiltTree(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		expected := makeLeaves(0, rapid.IntRange(0, 700).Draw(t, "size"))
+		expected := makeLeaves(0, rapid.IntRange(0, 1500).Draw(t, "size"))
 		tree := merkle.NewPagedTree(expected)
 		for round := 1; round <= 6; round++ {
 			require.Equal(t, protocol.NewTree(expected), tree.ComputeTree())
 			require.Equal(t, protocol.NewTree(expected), merkle.ComputeTreeInPlace(slices.Clone(expected)))
-			size := rapid.IntRange(0, 700).Draw(t, "size")
-			stride := rapid.IntRange(1, 800).Draw(t, "stride")
-			replacements := makeLeaves(1000*round, size)
+			size := rapid.IntRange(0, 1500).Draw(t, "size")
+			stride := rapid.OneOf(rapid.IntRange(1, 4), rapid.IntRange(1, 1600)).Draw(t, "stride")
+			replacements := makeLeaves(2000*round, size)
 			var indexes []uint32
 			for index := range size {
 				if index >= len(expected) || (index+round)%stride == 0 {

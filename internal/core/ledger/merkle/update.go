@@ -14,10 +14,10 @@ import (
 const (
 	// batchSize is the number of digests per call to package digest. One batch fits the level 1 cache.
 	batchSize = 64
-	// topLevelCount is the number of levels above the subtrees that Update distributes among the cores.
-	topLevelCount = 8
-	// partsPerCore keeps one slow core from delaying an update by its whole share.
-	partsPerCore = 4
+	// partLength is the number of leaves that go through all lower levels together, while their memory is in the cache and the TLB.
+	partLength = 256
+	// minPartRootCount is about the number of nodes that a part has at its highest level. They fill the lanes of package digest.
+	minPartRootCount = 16
 )
 
 // change is new values for some nodes of one level.
@@ -40,11 +40,9 @@ func (t *PagedTree) Update(
 	t.resizeLevels(size)
 	levelCount := bits.Len(uint(size))
 	t.changedNodes, t.replacedRoots = resizeSlice(t.changedNodes, len(indexes)), resizeSlice(t.replacedRoots, len(indexes))
+	topLevelCount := bits.Len(uint(len(indexes) / partLength * minPartRootCount))
 	whole, splitLevel := change{indexes, t.changedNodes, t.replacedRoots}, max(PageLevel+1, levelCount-topLevelCount)
-	parts := []change{whole}
-	if coreCount > 1 {
-		parts = whole.splitAtSubtrees(splitLevel, coreCount*partsPerCore)
-	}
+	parts := whole.splitAtSubtrees(splitLevel)
 	parallel.RunIndexes(coreCount, len(parts), func(index int) {
 		part := &parts[index]
 		computeLeaves(part.nodes, part.indexes)
@@ -77,11 +75,10 @@ func (t *PagedTree) saveRoots(c *change) {
 	}
 }
 
-// splitAtSubtrees divides a change of leaves into at most partCount parts of similar length that share no node up to level.
-func (c change) splitAtSubtrees(level, partCount int) (parts []change) {
-	minLength := len(c.indexes)/partCount + 1
+// splitAtSubtrees divides a change of leaves into parts of about partLength that share no node up to level.
+func (c change) splitAtSubtrees(level int) (parts []change) {
 	for len(c.indexes) > 0 {
-		end := min(minLength, len(c.indexes))
+		end := min(partLength, len(c.indexes))
 		for end < len(c.indexes) && c.indexes[end]>>level == c.indexes[end-1]>>level {
 			end++
 		}
