@@ -1,5 +1,5 @@
 "use strict";
-var define_ASSET_PATHS_default = ["dist/nalora-88a8f32d4d8ded90.wasm.xz", "dist/page-CMI65KDX.js", "dist/page-FVXFWT2P.css"];
+var define_ASSET_PATHS_default = ["dist/nalora-c5c5d9015c7fa31b.wasm.xz", "dist/page-LRVWO2BP.js", "dist/page-FVXFWT2P.css"];
 const documentTimeoutMs = 4e3;
 const cachePrefix = "nalora-wallet ";
 const cacheName = cachePrefix + define_ASSET_PATHS_default.join(" ");
