@@ -55,7 +55,7 @@ func (r *runner) startClient(process benchmark.Process) error {
 		PathPrefix: filepath.Join(r.RecordDirectory, process.String()),
 	}
 	if slices.Contains(r.Profiles, process) {
-		job.ProfilePath = filepath.Join(r.OutputDirectory, process.String()+".pprof")
+		job.ProfilePrefix = filepath.Join(r.OutputDirectory, process.String())
 	}
 	_ = os.Remove(job.PathPrefix + record.FileExtension) // An earlier run into the same directory may have left one.
 	c := &clientProcess{runner: r, process: process, command: exec.Command(executable, ClientsCommand), exited: make(chan struct{})}

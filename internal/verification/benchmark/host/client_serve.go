@@ -33,14 +33,14 @@ const statusInterval = time.Second
 // clientJob is the first JSON value that a load or wallet process reads. The second is a clientStart, and the third, of any type,
 // begins the audit. The end of the input ends the process early, with its record.
 type clientJob struct {
-	Scenario     *benchmark.Scenario
-	Network      *client.Network
-	Process      benchmark.Process
-	ProcessCount int // Of its role.
-	SetupTime    protocol.Timestamp
-	Fingerprint  string
-	PathPrefix   string // Of its record and its IDs.
-	ProfilePath  string // If not empty, the file for its CPU profile.
+	Scenario      *benchmark.Scenario
+	Network       *client.Network
+	Process       benchmark.Process
+	ProcessCount  int // Of its role.
+	SetupTime     protocol.Timestamp
+	Fingerprint   string
+	PathPrefix    string // Of its record and its IDs.
+	ProfilePrefix string // If not empty, of the files for its CPU and heap profiles.
 }
 
 // clientStart holds the start time, and offsets from it.
@@ -214,8 +214,10 @@ func (s *clientServer) measureActivity(ctx context.Context, clock record.Clock) 
 	activity := after.Subtract(&before)
 	activity.Process, activity.SampleCounts = s.Process, meter.ClassifyProfile(cpuProfile.Bytes())
 	s.record.Usage.Activities = []record.Activity{activity}
-	if s.ProfilePath != "" {
-		if err := os.WriteFile(s.ProfilePath, cpuProfile.Bytes(), 0o600); err != nil {
+	if s.ProfilePrefix != "" {
+		var heapProfile bytes.Buffer
+		if err := errors.Join(pprof.WriteHeapProfile(&heapProfile), os.WriteFile(s.ProfilePrefix+".pprof", cpuProfile.Bytes(), 0o600),
+			os.WriteFile(s.ProfilePrefix+".heap.pprof", heapProfile.Bytes(), 0o600)); err != nil {
 			s.logger.Warn("the profile is lost", "error", err)
 		}
 	}
