@@ -13,8 +13,10 @@ import (
 	"github.com/nalora/nalora/internal/verification/benchmark/report"
 )
 
+// expectViolation also accepts an undecided promise, because saturated load processes can turn a violation into that.
 func expectViolation(t *testing.T, result *report.Report, promise string) {
-	assert.Empty(knownissue.ExpectFailure(t), result.Promises[promise].Examples, promise)
+	verdict := result.Promises[promise]
+	assert.True(knownissue.ExpectFailure(t), verdict.Held && verdict.Undecided == 0, "%s: %+v", promise, verdict)
 }
 
 func TestLongKnownIssuePhonesAfterStall(t *testing.T) {
