@@ -75,7 +75,7 @@ func writeIdealRecords(b *testing.B, directory string, s *benchmark.Scenario, sc
 		load.Index, load.DrainedMicros, load.RowsHash, load.IDsHash = index, endMicros, workload.HashRows(
 			slices.Values(rows[index]),
 		), idsHash
-		writeRecord(&record.Host{Name: name, Loads: []*record.Load{load}})
+		writeRecord(&record.Host{Name: name, IsClient: true, Loads: []*record.Load{load}})
 	}
 	host := &record.Host{Name: inventory.Hosts[0].Name}
 	for _, process := range s.ListNodes() {

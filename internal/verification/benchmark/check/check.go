@@ -25,8 +25,8 @@ var Tags = []string{Finality, ExactlyOnce, Liveness, Threshold, LightClient, Iso
 
 const (
 	maxCertificationGap = 3 * time.Second
-	// clockTolerance covers the difference between two hosts' clocks.
-	clockTolerance = 250 * time.Millisecond
+	// ClockTolerance covers the difference between two hosts' clocks.
+	ClockTolerance = 250 * time.Millisecond
 	maxExamples    = 10
 )
 

@@ -36,7 +36,7 @@ func checkRead(h *history.History, ledger *ledger, read *record.BalanceRead, rea
 		verdict.addViolation("account %d: accepted a header at height %d that is not in the chain of shard %d",
 			account, read.Height, shard.Index)
 	}
-	ageMicros, maxAgeMicros := read.VerifiedMicros-read.BlockMicros, (maxHeaderAge + clockTolerance).Microseconds()
+	ageMicros, maxAgeMicros := read.VerifiedMicros-read.BlockMicros, (maxHeaderAge + ClockTolerance).Microseconds()
 	if verdict.fails(ageMicros <= maxAgeMicros) {
 		// The client checks the age before the process records the time, and not before the read is due.
 		pausedMicros := reader.MeasurePauses(history.Interval{BeginMicros: read.ScheduledMicros, EndMicros: read.VerifiedMicros})

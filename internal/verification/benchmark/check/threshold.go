@@ -30,8 +30,8 @@ func checkThreshold(h *history.History, verdict *Verdict) {
 func checkStall(h *history.History, shard *history.Shard, stall history.Interval, verdict *Verdict) {
 	// Votes that were sent before the stall can still finalize an earlier block during it.
 	stall = history.Interval{
-		BeginMicros: stall.BeginMicros + clockTolerance.Microseconds(),
-		EndMicros:   stall.EndMicros - clockTolerance.Microseconds(),
+		BeginMicros: stall.BeginMicros + ClockTolerance.Microseconds(),
+		EndMicros:   stall.EndMicros - ClockTolerance.Microseconds(),
 	}
 	position := shard.SearchBlockTime(stall.BeginMicros)
 	if verdict.fails(position == len(shard.Blocks) || shard.Blocks[position].ObservedMicros >= stall.EndMicros) {

@@ -105,7 +105,7 @@ func (m *merger) addRecord(path string) error {
 	} else if host.Start != m.Start || host.Network != m.network {
 		return fmt.Errorf("%s and %s recorded different runs", m.firstName, host.Name)
 	}
-	if len(host.Loads)+len(host.Wakes) == 0 {
+	if !host.IsClient {
 		m.Releases, m.usages[host.Name] = append(m.Releases, host.Release), host.Usage
 	}
 	for _, activity := range host.Usage.Activities {

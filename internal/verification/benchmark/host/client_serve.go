@@ -104,7 +104,7 @@ func ServeClients(ctx context.Context, input io.Reader, output io.Writer, logger
 	if err != nil {
 		return err
 	}
-	server.record = &record.Host{Name: server.Process.String(), Fingerprint: server.Fingerprint, Network: server.Network.ID}
+	server.record = &record.Host{Name: server.Process.String(), Fingerprint: server.Fingerprint, Network: server.Network.ID, IsClient: true}
 	run := server.runLoad
 	if server.Process.Role == benchmark.RoleWallets {
 		run = server.runWallets
@@ -164,6 +164,7 @@ func (s *clientServer) runWallets(ctx context.Context, environment load.Environm
 }
 
 func (s *clientServer) runLoad(ctx context.Context, environment load.Environment) error {
+	startTime := time.Now()
 	schedule, err := workload.NewSchedule(s.Scenario)
 	if err != nil {
 		return err
@@ -171,6 +172,7 @@ func (s *clientServer) runLoad(ctx context.Context, environment load.Environment
 	share := schedule.NewPartition(s.ProcessCount).BuildShare(s.Process.Index)
 	generator := load.NewGenerator(environment, s.Process.Index, share, s.SetupTime)
 	defer generator.Close()
+	s.logger.Info("signed the transfers", "count", len(share.Rows), "duration", time.Since(startTime), "max_rss_bytes", meter.ReadMaxRSS())
 	s.generator.Store(generator)
 	if err := generator.Connect(s.started); err != nil {
 		s.logger.Warn("starting without every connection", "error", err)

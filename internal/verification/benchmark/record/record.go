@@ -17,6 +17,7 @@ const Never = math.MinInt64
 // Host is the output of one host, or of one load or wallet process, which has a file of its own.
 type Host struct {
 	Name            string
+	IsClient        bool   // Name is that of a load or wallet process.
 	Fingerprint     string // Of the scenario and inventory; equal on all hosts of a run.
 	Release         string // The program's version.
 	Start           protocol.Timestamp

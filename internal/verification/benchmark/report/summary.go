@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/nalora/nalora/internal/verification/benchmark/check"
 	"github.com/nalora/nalora/internal/verification/benchmark/record"
 )
 
@@ -116,6 +117,11 @@ func (w summaryWriter) printResources(r *Resources) {
 	w.printLine("load", "%s us per transfer, at most %s ms behind schedule", r.LoadCPUPerTransfer, r.LoadMaxSendLag)
 }
 
+func hasWrongClock(machine Machine) bool {
+	clock := machine.ClockOffset
+	return clock != nil && max(clock.Offset, -clock.Offset)-clock.Error > toMillis(check.ClockTolerance.Microseconds())
+}
+
 func (w summaryWriter) printVerdicts(r *Report) {
 	for _, verdict := range r.listPromises() {
 		switch {
@@ -130,6 +136,16 @@ func (w summaryWriter) printVerdicts(r *Report) {
 	}
 	if len(r.MissingHosts) > 0 {
 		w.printLine("no record", "%v: their nodes count as running, and their commits are not compared", r.MissingHosts)
+	}
+	if index := slices.IndexFunc(r.Time.Machines, hasWrongClock); index >= 0 {
+		machine := &r.Time.Machines[index]
+		w.printLine(
+			"clock",
+			"%s is off by %s ms, and the checks assume at most %s",
+			machine.Name,
+			machine.ClockOffset.Offset,
+			check.ClockTolerance,
+		)
 	}
 	if slices.ContainsFunc(r.Loads, func(load Load) bool { return !load.HasIDs && !load.IsLost }) {
 		w.printLine("no IDs", "the merge lacked a load process's %s file, so its rows in %s have no id", record.IDsExtension, HistoryFile)

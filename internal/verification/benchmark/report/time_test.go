@@ -78,6 +78,9 @@ func TestLastNodeIsTheSlowMachineAndNotTheFastClock(t *testing.T) {
 	result.WriteTimeTables(&text)
 	assert.Contains(t, text.String(), "| validator-0-1 | host-of-validator-0-1 | 40.00 / 40.00 / 40.00 | 0.10 | 0 | 50% | slower machine |")
 	assert.Contains(t, text.String(), "| 90.00 ± 1.00 |")
+	h.Hosts[3].ClockOffsets = []record.ClockOffset{{OffsetMicros: -300_000}}
+	report.Build(h).WriteSummary(&text)
+	assert.Contains(t, text.String(), "host-of-gateway-0-0 is off by -300")
 }
 
 func TestManyMachinesAreListedByRole(t *testing.T) {
