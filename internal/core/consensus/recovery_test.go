@@ -308,7 +308,7 @@ func TestBlockLogIsSyncedOncePerVote(t *testing.T) {
 	node := c.nodes[3]
 	node.blockSyncCount, node.mirrorCount = 0, 0
 	c.requireBlocks(20, 3*time.Second)
-	assert.Zero(t, node.blockSyncCount)
+	assert.Equal(t, node.mirrorCount, node.blockSyncCount)
 	assert.InDelta(t, 40, node.mirrorCount, 2, "notarize and finalize votes")
 }
 

@@ -125,7 +125,7 @@ type capacityMember struct {
 	loop    *eventloop.Loop
 	replica *replica.Replica
 	links   map[peer.ID]chan delayedMessage
-	// windows has an element for each batch of a gateway that this member holds.
+	// windows has an element for each further batch that a gateway may send to this member.
 	windows [capacityGateways]chan struct{}
 }
 
@@ -158,7 +158,10 @@ func openCapacityMember(b *testing.B, network *ledgertest.Network, index int) *c
 	}
 	var gatewayIDs []peer.ID
 	for gateway := range m.windows {
-		m.windows[gateway] = make(chan struct{}, mempool.MaxGatewayTransactions/capacityBatchTransfers)
+		m.windows[gateway] = make(chan struct{}, *capacityTransfers)
+		for range mempool.MaxGatewayTransactions / capacityBatchTransfers {
+			m.windows[gateway] <- struct{}{}
+		}
 		gatewayIDs = append(gatewayIDs, getGatewayID(gateway))
 	}
 	coreCount := max(1, runtime.GOMAXPROCS(0) / *capacityMembers)
@@ -199,10 +202,7 @@ func (m *capacityMember) startMember(ctx context.Context, tasks *sync.WaitGroup,
 	m.replica.Chain().OnCommit(func(_ time.Time, results []*ledger.Result, _ *protocol.CertifiedHeader) {
 		for _, result := range results {
 			for _, id := range result.Block.Body.BatchIDs {
-				select {
-				case <-m.windows[load.gateways[id]]:
-				default: // This member has fetched the batch.
-				}
+				m.windows[load.gateways[id]] <- struct{}{}
 			}
 		}
 	})
@@ -212,7 +212,7 @@ func (m *capacityMember) startMember(ctx context.Context, tasks *sync.WaitGroup,
 				select {
 				case <-ctx.Done():
 					return
-				case m.windows[gateway] <- struct{}{}:
+				case <-m.windows[gateway]:
 					_ = m.loop.Deliver(ctx, getGatewayID(gateway), route, peer.TopicBatch, payload)
 				}
 			}

@@ -20,6 +20,7 @@ const mirrorNameFormat = "%08x-%016x.v1"
 // generation of files, and deletes the previous generation once its own is complete.
 type Mirror struct {
 	fileOpener
+	source       *Segments
 	backlog      *mirrorBacklog
 	fileBytes    uint64 // The size from which a file takes no more records.
 	generation   uint64
@@ -39,7 +40,7 @@ type mirrorFile struct {
 // processes left there to visitRecord. It writes nothing.
 func OpenMirror(source *Segments, directory string, retainedBytes uint64, visitRecord func(payload []byte)) (*Mirror, error) {
 	m := &Mirror{
-		fileOpener: newFileOpener(source.fileSystem, directory), fileBytes: source.segmentBytes,
+		fileOpener: newFileOpener(source.fileSystem, directory), source: source, fileBytes: source.segmentBytes,
 		backlog: &mirrorBacklog{retainedBytes: retainedBytes, chunkBytes: min(maxChunkBytes, source.segmentBytes/16)},
 	}
 	names, err := ListDirectory(m.fileSystem, directory)
@@ -63,7 +64,9 @@ func OpenMirror(source *Segments, directory string, retainedBytes uint64, visitR
 	}
 	source.syncMutex.Lock()
 	defer source.syncMutex.Unlock()
-	source.backlog = m.backlog
+	source.backlogMutex.Lock()
+	defer source.backlogMutex.Unlock()
+	source.backlog, source.backlogEnd = m.backlog, 0
 	return m, m.backlog.loadSource(source)
 }
 
@@ -86,9 +89,15 @@ func (m *Mirror) scanFile(file mirrorFile, visitRecord func([]byte)) (err error)
 	return err
 }
 
-// Update makes the newest durable records of the source durable in the mirror, and deletes older files. After an error it can be
-// called again.
+// Update makes the newest records of the source durable in the mirror, and deletes older files. It can run during the source's Sync of
+// the same records. After an error it can be called again.
 func (m *Mirror) Update() error {
+	if len(m.earlierFiles) > 0 { // The source may have taken more from them than the mirror retains.
+		if err := m.source.Sync(); err != nil {
+			return err
+		}
+	}
+	m.source.extendBacklog()
 	err := m.addFiles()
 	if err == nil {
 		err = m.removeFiles(&m.earlierFiles, func(mirrorFile) bool { return true })

@@ -9,7 +9,7 @@ import (
 // maxChunkBytes is the size from which a chunk of a mirrorBacklog takes no more records.
 const maxChunkBytes = 1 << 20
 
-// mirrorBacklog holds in memory the newest durable records of a Segments that its Mirror lacks. So no later loss of the source's
+// mirrorBacklog holds in memory the newest records of a Segments that its Mirror lacks. So no later loss of the source's
 // files can leave a hole in the mirror. It is safe for concurrent use.
 type mirrorBacklog struct {
 	retainedBytes, chunkBytes uint64
@@ -18,6 +18,21 @@ type mirrorBacklog struct {
 	chunks []buffer // Whole records and markers, in the order of their positions.
 	spare  []byte   // The array of a chunk that the Mirror has written.
 	begin  Position // Records that start below it are obsolete.
+}
+
+// extendBacklog passes the buffered records to the backlog, unless it has them.
+func (s *Segments) extendBacklog() {
+	s.backlogMutex.Lock()
+	defer s.backlogMutex.Unlock()
+	s.mutex.Lock()
+	buffers := [...]buffer{s.sealed, s.open}
+	s.mutex.Unlock()
+	for _, buffered := range buffers {
+		if s.backlog != nil && len(buffered.data) > 0 && buffered.getEnd() > s.backlogEnd {
+			s.backlog.addRecords(buffered.skipRecordsBefore(s.backlogEnd))
+			s.backlogEnd = buffered.getEnd()
+		}
+	}
 }
 
 // loadSource adds the intact records among the newest retainedBytes of source.
@@ -46,7 +61,11 @@ func (b *mirrorBacklog) addRecords(records buffer) {
 	b.begin = records.getEnd() - min(records.getEnd(), b.retainedBytes)
 	b.chunks, records = trimChunks(b.chunks, b.begin), records.skipRecordsBefore(b.begin)
 	if last := len(b.chunks) - 1; last >= 0 && b.chunks[last].getEnd() == records.begin && uint64(len(b.chunks[last].data)) < b.chunkBytes {
-		b.chunks[last].data = append(b.chunks[last].data, records.data...)
+		chunk := &b.chunks[last]
+		if length := len(chunk.data) + len(records.data); cap(chunk.data) < length && length <= cap(b.spare) {
+			chunk.data, b.spare = append(b.spare, chunk.data...), nil
+		}
+		chunk.data = append(chunk.data, records.data...)
 	} else if len(records.data) > 0 {
 		b.chunks = append(b.chunks, buffer{begin: records.begin, data: append(b.spare, records.data...)})
 		b.spare = nil
@@ -64,8 +83,10 @@ func (b *mirrorBacklog) listChunks() (_ []buffer, begin Position) {
 func (b *mirrorBacklog) removeBefore(position Position) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if len(b.chunks) > 0 && b.chunks[0].getEnd() <= position && cap(b.chunks[0].data) <= maxSpareBytes {
-		b.spare = b.chunks[0].data[:0]
+	for _, chunk := range b.chunks {
+		if chunk.getEnd() <= position && cap(b.spare) < cap(chunk.data) && cap(chunk.data) <= maxSpareBytes {
+			b.spare = chunk.data[:0]
+		}
 	}
 	b.chunks = trimChunks(b.chunks, position)
 }

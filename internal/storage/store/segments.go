@@ -42,8 +42,11 @@ type Segments struct {
 	// the page cache, and after a failed fsync Linux marks its pages clean, so that another fsync alone would skip them.
 	recovered       buffer
 	spare           []byte
-	recentPeakBytes int            // The size of the largest write, which decays with each later one.
-	backlog         *mirrorBacklog // Receives the durable records. Nil without a Mirror.
+	recentPeakBytes int // The size of the largest write, which decays with each later one.
+
+	backlogMutex sync.Mutex     // Guards the next group, and keeps a buffer from being reused while it is copied.
+	backlog      *mirrorBacklog // Nil without a Mirror.
+	backlogEnd   Position       // The records below it have been passed to backlog.
 
 	isNewestMissing atomic.Bool // A read has found that the newest segment was deleted.
 	replacedBases   sync.Map    // Its keys are the bases whose file has replacementSuffix.

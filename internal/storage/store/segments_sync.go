@@ -132,9 +132,7 @@ func (s *Segments) writeSealed() error {
 		}
 		s.needsSegment = true
 	}
-	if s.backlog != nil {
-		s.backlog.addRecords(s.sealed)
-	}
+	s.extendBacklog()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.recentPeakBytes = max(len(s.sealed.data), s.recentPeakBytes-s.recentPeakBytes/8)

@@ -33,7 +33,7 @@ var mutations = []mutation{
 	{"order signed without consent", TagFinality, "internal/core/consensus/restart.go", "e.hasConsentingQuorum(now)", "true"},
 	{
 		"vote without its block", TagFinality, "internal/core/consensus/votelog_write.go",
-		"jobs = append(jobs, w.syncBlocks)", "",
+		"jobs = append(jobs, w.listBlockJobs()...)", "",
 	},
 	{
 		"vote after only one of its two fsyncs", TagFinality, "internal/core/consensus/votelog_write.go",
