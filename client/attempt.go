@@ -17,19 +17,21 @@ var errStreamEnded = errors.New("stream ended with unresolved transfers")
 
 // attempt is one batch on one stream.
 type attempt struct {
-	lane        *lane
-	route       *route
-	batch       []*transfer // An element is nil once it is resolved.
-	startedAt   time.Time
-	hasMessage  bool
-	hasResult   bool
-	overtakenAt time.Time // Since then another route has overtaken it at each check, or zero. The lane's mutex guards it.
+	lane      *lane
+	route     *route
+	batch     []*transfer // An element is nil once it is resolved.
+	startedAt time.Time
+	// followsSilence means that its latency may be that of a stall, which says nothing about the gateway's backlog.
+	followsSilence bool
+	hasMessage     bool
+	hasResult      bool
+	overtakenAt    time.Time // Since then another route has overtaken it at each check, or zero. The lane's mutex guards it.
 }
 
 // startAttempt requires the mutex.
 func (l *lane) startAttempt(now time.Time, selected *route, batch []*transfer) {
 	l.attemptCount++
-	started := &attempt{lane: l, route: selected, batch: batch, startedAt: now}
+	started := &attempt{lane: l, route: selected, batch: batch, startedAt: now, followsSilence: l.timeoutCount > 0}
 	selected.attempts = append(selected.attempts, started)
 	selected.inFlightCount += len(batch)
 	selected.unansweredCount++

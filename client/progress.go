@@ -140,7 +140,10 @@ func (a *attempt) recordProgress(resultCount int) {
 	}
 	l.progressAt = now
 	a.route.inFlightCount -= resultCount
-	a.route.recordProgress(now, a.startedAt, resultCount)
+	a.route.recordProgress(now, a.startedAt)
+	if !a.followsSilence {
+		a.route.adjustWindow(resultCount)
+	}
 }
 
 // errShardSilent gives a gateway no backoff, so that a probe is waiting when its shard resumes.

@@ -10,12 +10,12 @@ import (
 const (
 	minRouteWindow = 256
 	maxRouteWindow = 1 << 16
-	// windowGrowthDivisor makes the window grow by one for this many results.
+	// The window grows by one for each result within maxUnqueuedLatency, and for windowGrowthDivisor later ones.
+	maxUnqueuedLatency  = maxQueueingDelay / 4
 	windowGrowthDivisor = 8
-	// A result that takes longer than maxQueueingDelay shrinks the window instead, down to minDelayedWindow. Otherwise
-	// the pools of many gateways hold more than attemptTimeout of work, and moved transfers add to the overload.
+	// A result that takes longer than maxQueueingDelay shrinks the window below what is in flight. Otherwise the transfers of many
+	// firms would wait at the gateway until their attempts time out, and their repetitions would add to the overload.
 	maxQueueingDelay = attemptTimeout / 4
-	minDelayedWindow = 1 << 13
 )
 
 // lagMargin is the latency that a gateway may have beyond twice that of another.
@@ -66,15 +66,23 @@ func (r *route) overtakes(now time.Time, waiting *attempt) bool {
 		(len(r.attempts) == 0 || now.Sub(r.attempts[0].startedAt) < overtakenTimeout/2)
 }
 
-// recordProgress counts resultCount results of an attempt that began at startedAt.
-func (r *route) recordProgress(now, startedAt time.Time, resultCount int) {
+// recordProgress counts results of an attempt that began at startedAt.
+func (r *route) recordProgress(now, startedAt time.Time) {
 	r.health.RecordSuccess()
 	r.progressAt, r.latency = now, now.Sub(startedAt)
-	if r.latency > maxQueueingDelay && r.window >= minDelayedWindow {
-		r.window = max(minDelayedWindow, r.window-resultCount/2)
-	} else {
-		r.window = min(maxRouteWindow, r.window+(resultCount+windowGrowthDivisor-1)/windowGrowthDivisor)
+}
+
+// adjustWindow follows recordProgress for resultCount results, which have left inFlightCount.
+func (r *route) adjustWindow(resultCount int) {
+	switch {
+	case r.latency > maxQueueingDelay:
+		r.window = min(r.window, r.inFlightCount+resultCount) - resultCount/2
+	case r.latency > maxUnqueuedLatency:
+		r.window += (resultCount + windowGrowthDivisor - 1) / windowGrowthDivisor
+	default:
+		r.window += resultCount
 	}
+	r.window = min(max(r.window, minRouteWindow), maxRouteWindow)
 }
 
 func (r *route) recordOverload() { r.window = max(minRouteWindow, min(r.window, r.inFlightCount)) }

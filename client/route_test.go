@@ -11,14 +11,22 @@ func TestLateResultsShrinkAWindowToItsFloorAndTimelyOnesRestoreIt(t *testing.T) 
 	now, selected := time.Unix(1000, 0), &route{window: maxRouteWindow}
 	finishWindows := func(count int, latency time.Duration) {
 		for range count {
-			selected.recordProgress(now, now.Add(-latency), selected.window)
+			selected.recordProgress(now, now.Add(-latency))
+			selected.adjustWindow(selected.window)
 		}
 	}
 	finishWindows(1, 2*maxQueueingDelay)
 	require.Equal(t, maxRouteWindow/2, selected.computeCapacity(now))
 	finishWindows(10, 2*maxQueueingDelay)
-	require.Equal(t, minDelayedWindow, selected.computeCapacity(now))
-	finishWindows(20, maxQueueingDelay)
+	require.Equal(t, minRouteWindow, selected.computeCapacity(now))
+	finishWindows(8, maxUnqueuedLatency)
+	require.Equal(t, maxRouteWindow, selected.computeCapacity(now))
+	selected.inFlightCount = 1000
+	selected.recordProgress(now, now.Add(-2*maxQueueingDelay))
+	selected.adjustWindow(100)
+	require.Equal(t, 50, selected.computeCapacity(now), "a window that is not used up shrinks from what is in flight")
+	selected.inFlightCount = 0
+	finishWindows(36, maxQueueingDelay)
 	require.Equal(t, maxRouteWindow, selected.computeCapacity(now))
 }
 
