@@ -57,6 +57,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Fixed costs: pacing by write latency](fixed-costs.md)
 - [Threads on one core: two spare processors, and timer slack](event-loop.md)
 - [One write per block](one-write-per-block.md)
+- [The data path from the socket to the disk](data-path.md)
 - [Slow leaders and trailing nodes at saturation](saturation.md)
 - [The busiest shard among sixteen](busiest-shard.md)
 - [Saturation on one machine, and validators that are far behind](one-machine.md)
