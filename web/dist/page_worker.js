@@ -1,5 +1,5 @@
 "use strict";
-var define_ASSET_PATHS_default = ["dist/nalora-c5c5d9015c7fa31b.wasm.xz", "dist/page-LRVWO2BP.js", "dist/page-FVXFWT2P.css"];
+var define_ASSET_PATHS_default = ["dist/nalora-8eec97709fe5e70d.wasm.xz", "dist/page-IHNLFTTN.js", "dist/page-FVXFWT2P.css"];
 const documentTimeoutMs = 4e3;
 const cachePrefix = "nalora-wallet ";
 const cacheName = cachePrefix + define_ASSET_PATHS_default.join(" ");
