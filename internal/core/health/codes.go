@@ -6,6 +6,8 @@ var (
 		"Restore the members that are not voting. No setting lowers the threshold.")
 	CodeStalled = defineCode("stalled", SeverityStall, "the shard certifies no block, although a quorum reports that it can vote",
 		"Check the links between the members, and their logs.")
+	CodeSlowMembers = defineCode("slow_members", SeverityWarning, "the members that keep up are no quorum without the largest of them",
+		"Give the members that trail more CPU time. One failure would make the shard depend on them.")
 	CodeBlockTimeAhead = defineCode("block_time_ahead", SeverityWarning, "the shard's block time is ahead of this node's clock",
 		"Synchronize all clocks with UTC. The block time waits for them, which does not stop the shard.")
 )

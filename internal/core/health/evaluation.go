@@ -51,6 +51,8 @@ func (m *Monitor) buildSummary(now time.Time, local *Local) *Summary {
 	// A node that is cut off knows nothing about its shard.
 	if m.isStalled(now) && m.hasPeers(now) {
 		summary.Conditions = append(summary.Conditions, explainStall(summary))
+	} else {
+		summary.Conditions = append(summary.Conditions, m.checkSlowMembers(now, summary, shardTip)...)
 	}
 	if m.config.IsRelay {
 		summary.StallProof = m.buildStallProof(now)
@@ -216,6 +218,26 @@ func (m *Monitor) describeMember(now time.Time, id peer.ID, committeeOffset time
 		member.Conditions = append(member.Conditions, CodeDuplicateProcess.GetDefinition())
 	}
 	return member
+}
+
+// checkSlowMembers reports the members that trail shardTip by voteWindow, if one failure among the others would make the quorum need them.
+func (m *Monitor) checkSlowMembers(now time.Time, summary *Summary, shardTip Tip) []Condition {
+	var names []string
+	var currentStake, slowStake, largestStake uint64
+	for _, member := range summary.Members {
+		record := m.records[member.NodeKey]
+		if tip := &record.report.Tip; record.isReporting(now) && record.report.Vote != (Position{}) &&
+			!HasSeverity(member.Conditions, SeverityError) &&
+			shardTip.Height >= tip.Height+minLagBlocks && shardTip.Time.Time().Sub(tip.Time.Time()) > voteWindow {
+			names, slowStake = append(names, member.Name), slowStake+member.Stake
+		} else if member.State == MemberVoting {
+			currentStake, largestStake = currentStake+member.Stake, max(largestStake, member.Stake)
+		}
+	}
+	if slowStake == 0 || protocol.IsQuorum(currentStake-largestStake, summary.TotalStake) {
+		return nil
+	}
+	return []Condition{CodeSlowMembers.NewCondition("over %s behind: %s", voteWindow, strings.Join(names, ", "))}
 }
 
 // disambiguateNames adds the node key to each name that several members have. A member chooses its name, so it could otherwise

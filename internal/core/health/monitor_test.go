@@ -315,6 +315,20 @@ func TestGatewayThatIsFarBehindIsNotReady(t *testing.T) {
 	}
 }
 
+func TestSlowMemberIsReportedOnlyIfOneFailureWouldNeedIt(t *testing.T) {
+	s := newTestShard(t)
+	s.members[3].isStuck = true
+	s.advanceTime(voteWindow - time.Second)
+	require.Empty(t, s.gateway.listCodes())
+	s.advanceTime(4 * time.Second)
+	require.Equal(t, []Code{CodeSlowMembers}, s.gateway.listCodes())
+	summary := *s.gateway.getSummary()
+	require.Contains(t, summary.Conditions[0].Message, "behind: node-3")
+
+	summary.TotalStake = 29 // Two members are then a quorum.
+	require.Empty(t, s.gateway.checkSlowMembers(s.now, &summary, s.gateway.tip))
+}
+
 func TestMemberThatDoesNotReportToAGatewayCountsByItsSignatures(t *testing.T) {
 	s := newTestShard(t)
 	s.members[3].local.Recipients = s.members[3].local.Recipients[:3]
