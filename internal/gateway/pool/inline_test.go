@@ -47,6 +47,7 @@ func TestOutstandingInlineBatchesStayWithinTheirLimit(t *testing.T) {
 	f := newFixtureWithLeader(t)
 	for sender := range 20 {
 		f.sendBatch(sender, 50)
+		f.FinishCommit(f.now, nil)
 	}
 	inlineSize := 0
 	for _, received := range f.received {
