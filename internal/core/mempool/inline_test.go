@@ -3,6 +3,7 @@ package mempool
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,4 +50,27 @@ func TestProposalCarriesEachGatewaysInlineBatchesUpToTheLimit(t *testing.T) {
 	}
 	require.Contains(t, member.entries, honestID)
 	require.NotContains(t, member.entries, broadcastID)
+}
+
+// The leader uploads each inline batch to every member. ServeBatch ends that for a batch that pays no fees only if members fetch it.
+func TestLeaderStopsUploadingInlineBatchesThatPayNoFees(t *testing.T) {
+	const blockCount = 100
+	leader, uploadedBytes := newFixture(), 0
+	leader.SetLeading(true)
+	for block := range blockCount {
+		now := startTime.Add(time.Duration(block) * 10 * time.Millisecond)
+		leader.addInlineBatch(t, 1, 250)
+		leader.verifyAll()
+		ids := leader.Select(now, map[protocol.Hash]bool{}, MaxProposalCost)
+		for _, payload := range leader.EncodeInlineBatches(ids) {
+			uploadedBytes += len(payload)
+		}
+		leader.RecordOwnBlock(&protocol.Body{BatchIDs: ids}) // Execution has skipped every transaction.
+		leader.Consume(now, ids)
+	}
+	require.Less(t, uploadedBytes, 8*MaxInlineBytes, "bytes to each member in one second")
+
+	broadcast := &Batch{Transactions: []*protocol.Transaction{validTransfer}}
+	require.NoError(t, leader.Add(startTime.Add(time.Second), peer.ID{1}, codec.Encode(broadcast)))
+	require.Equal(t, 1, leader.CountTransactions(), "the gateway is not ignored")
 }
