@@ -12,7 +12,8 @@ import (
 )
 
 // A checkpoint starts as a snapshot. A snapshot of a large state takes too long to keep the replay short, so its checkpoint
-// is indexed and then extended by increments, also while the next snapshot is being written.
+// is indexed and then extended by increments, also while the next snapshot is being written. That snapshot is then behind, and
+// gets increments of its own until one of them is not.
 
 // largeStateFactor is the size of a large state, as a multiple of Limits.IncrementBytes.
 const largeStateFactor = 64
@@ -24,27 +25,37 @@ const (
 	// minIncrementInterval amortizes the work that an increment of many accounts does for every page, modified or not.
 	minIncrementInterval = 500 * time.Millisecond
 	// A step writes stepBytesPerLogByte for each byte that the block log has grown, so that checkpoints keep up with any load.
-	stepBytesPerLogByte = 2
+	stepBytesPerLogByte = 4
 	maxStepBytes        = 64 << 20
 	// firstSnapshotSteps bounds the steps of a large state's first snapshot, before which a restart replays all blocks.
 	firstSnapshotSteps = 200
+	// An increment of the successor has catchUpTimeout before the current checkpoint gets the next one, which overtakes it. After
+	// maxOvertakenCount such rounds the current checkpoint waits.
+	catchUpTimeout    = time.Second
+	maxOvertakenCount = 4
 )
 
 // checkpointSchedule decides when to write a snapshot or an increment.
 type checkpointSchedule struct {
-	// snapshot and increment are being written. Either can be nil.
-	snapshot, increment *unfinishedCheckpoint
-	lastSnapshot        snapshotMark
-	// newest is the checkpoint that the next increment extends. It is not in effect if increments of the previous one have
-	// overtaken its snapshot, and its ID is then reserved.
-	newest checkpoint.Checkpoint
-	// changes holds the modifications since newest. It and newestPaged are nil if newest is plain, and so cannot be extended.
-	changes     *ledger.ChangeSet
-	newestPaged *checkpoint.Paged
-	dueHeight   uint64 // The deletion of blocks needs a checkpoint at or above it.
+	// increment extends current. replacement is a snapshot, or an increment of successor. Either can be nil.
+	increment, replacement *unfinishedCheckpoint
+	lastSnapshot           snapshotMark
+	// current is in effect. successor, unless it is zero, is a newer snapshot that the increments of current have overtaken
+	// overtakenCount times. Its ID is reserved.
+	current, successor checkpointTail
+	overtakenCount     int
+	dueHeight          uint64 // The deletion of blocks needs a checkpoint at or above it.
 
-	nextIncrementAt time.Time
-	stepLogEnd      store.Position // The end of the block log at the last call of computeStepBytes.
+	nextIncrementAt, catchUpDeadline time.Time
+	stepLogEnd                       store.Position // The end of the block log at the last call of computeStepBytes.
+}
+
+// checkpointTail is a checkpoint with what its next increment needs.
+type checkpointTail struct {
+	checkpoint.Checkpoint
+	// changes holds the modifications since the checkpoint. It and paged are nil if that is plain, and so cannot be extended.
+	changes *ledger.ChangeSet
+	paged   *checkpoint.Paged
 }
 
 // snapshotMark is what the next snapshot is scheduled from.
@@ -76,18 +87,19 @@ func (c *Chain) resetCheckpoints(point *restartPoint, snapshotBytes uint64) {
 	for _, job := range m.listJobs() {
 		job.isObsolete = true
 	}
-	c.setNewestCheckpoint(point.Checkpoint, c.accounts, c.trackChanges(c.accounts))
+	c.replaceTail(&m.successor, checkpointTail{})
+	c.replaceTail(&m.current, checkpointTail{point.Checkpoint, c.trackChanges(c.accounts), c.accounts})
 }
 
-func (c *Chain) setNewestCheckpoint(newest checkpoint.Checkpoint, paged *checkpoint.Paged, changes *ledger.ChangeSet) {
-	m := &c.maintenance
-	m.changes.Release()
-	c.releaseID(m.newest.ID)
-	m.newest, m.newestPaged, m.changes = newest, paged, changes
+func (c *Chain) replaceTail(tail *checkpointTail, next checkpointTail) {
+	if tail.changes.Release(); tail.ID != next.ID {
+		c.releaseID(tail.ID)
+	}
+	*tail = next
 }
 
 func (s *checkpointSchedule) listJobs() (jobs []*unfinishedCheckpoint) {
-	for _, job := range [...]*unfinishedCheckpoint{s.increment, s.snapshot} {
+	for _, job := range [...]*unfinishedCheckpoint{s.increment, s.replacement} {
 		if job != nil {
 			jobs = append(jobs, job)
 		}
@@ -126,14 +138,14 @@ func (c *Chain) isCheckpointDamaged() bool {
 func (c *Chain) isSnapshotDue() bool {
 	m, restart := &c.maintenance, &c.manifest.Load().restart
 	// A snapshot starts only once the previous one is in effect, so at most three exist at a time.
-	if m.changes != nil && m.newest.ID != restart.ID && !c.isCheckpointDamaged() {
+	if m.successor.ID != 0 && !c.isCheckpointDamaged() && !c.damage.IsDamaged(damage.KindCheckpoint+damage.RecordID(m.successor.ID)) {
 		return false
 	}
 	// The state in memory is intact, so a new snapshot replaces whatever a restart could not read.
 	if c.damage.GetState().MaxHeight > restart.Header.Height || c.isCheckpointDamaged() {
 		return true
 	}
-	if m.changes == nil && c.canWriteIncrements() {
+	if m.current.changes == nil && c.canWriteIncrements() {
 		return true
 	}
 	height, limits := c.GetCommitted().Header.Height, &c.config.Limits
@@ -144,10 +156,10 @@ func (c *Chain) isSnapshotDue() bool {
 		return true
 	}
 	logEnd := c.store.BlockLog.GetEnd()
-	byteCount := max(logEnd-min(logEnd, m.lastSnapshot.replayPosition), m.newest.Bytes-m.lastSnapshot.bytes)
+	byteCount := max(logEnd-min(logEnd, m.lastSnapshot.replayPosition), m.current.Bytes-m.lastSnapshot.bytes)
 	blockLimit := limits.CheckpointBlocks * max(1, m.lastSnapshot.bytes/limits.CheckpointBytes)
 	maxByteCount := max(2*limits.CheckpointBytes, limits.MaxFallbackBytes)
-	if m.changes == nil {
+	if m.current.changes == nil {
 		blockLimit, maxByteCount = min(blockLimit, limits.ReplayBlocks), 2*limits.CheckpointBytes
 	}
 	blockShare := float64(height-m.lastSnapshot.height) / float64(blockLimit)
@@ -157,17 +169,14 @@ func (c *Chain) isSnapshotDue() bool {
 
 func (c *Chain) isIncrementDue(now time.Time) bool {
 	m, restart := &c.maintenance, &c.manifest.Load().restart
-	if m.changes == nil || c.damage.IsDamaged(damage.KindCheckpoint+damage.RecordID(m.newest.ID)) {
+	if m.current.changes == nil || (m.successor.ID != 0 && (m.overtakenCount >= maxOvertakenCount || now.Before(m.catchUpDeadline))) {
 		return false
-	}
-	if m.newest.ID != restart.ID {
-		return true
 	}
 	blockCount, limits := c.GetCommitted().Header.Height-restart.Header.Height, &c.config.Limits
 	hasLogGrown := c.store.BlockLog.GetEnd()-restart.replayPosition >= limits.IncrementBytes
 	isDue := blockCount >= limits.CheckpointBlocks ||
 		(hasLogGrown && blockCount > limits.CheckpointBlocks/256 && !now.Before(m.nextIncrementAt)) ||
-		(blockCount > 0 && c.state.CountPinnedRecords() > c.checkpoints.GetPinnedLimit()/4)
+		(blockCount > 0 && c.state.CountPinnedRecords() > c.getPinnedLimit()/4)
 	return isDue && !c.isCheckpointDamaged()
 }
 
@@ -195,6 +204,24 @@ func (c *Chain) beginCheckpoint(
 	}
 }
 
+func (c *Chain) beginIncrement(tail *checkpointTail) *unfinishedCheckpoint {
+	return c.beginCheckpoint(tail.Checkpoint, tail.paged, c.state.EncodeIncrement(tail.paged.Table, tail.changes))
+}
+
+func (c *Chain) beginDueCheckpoint(now time.Time) {
+	switch m := &c.maintenance; {
+	case m.replacement == nil && c.isSnapshotDue():
+		c.replaceTail(&m.successor, checkpointTail{})
+		m.replacement, m.overtakenCount = c.beginSnapshot(), 0
+	case m.replacement == nil && m.successor.ID != 0:
+		m.replacement, m.catchUpDeadline = c.beginIncrement(&m.successor), now.Add(catchUpTimeout)
+	case m.increment == nil && c.isIncrementDue(now):
+		if m.increment = c.beginIncrement(&m.current); c.GetCommitted().CountAccounts() > checkpoint.MinRecordLimit {
+			m.nextIncrementAt = now.Add(minIncrementInterval)
+		}
+	}
+}
+
 // advanceCheckpoint starts what is due, and the next step of each unfinished job.
 func (c *Chain) advanceCheckpoint(now time.Time) {
 	m := &c.maintenance
@@ -203,14 +230,7 @@ func (c *Chain) advanceCheckpoint(now time.Time) {
 	}
 	c.updateUnwrittenBytes()
 	if c.Tip() != nil && c.savedRevision.Load() >= m.dueRevision {
-		if m.snapshot == nil && c.isSnapshotDue() {
-			m.snapshot = c.beginSnapshot()
-		} else if m.increment == nil && c.isIncrementDue(now) {
-			m.increment = c.beginCheckpoint(m.newest, m.newestPaged, c.state.EncodeIncrement(m.newestPaged.Table, m.changes))
-			if c.GetCommitted().CountAccounts() > checkpoint.MinRecordLimit {
-				m.nextIncrementAt = now.Add(minIncrementInterval)
-			}
-		}
+		c.beginDueCheckpoint(now)
 	}
 	jobs, stepBytes := m.listJobs(), c.computeStepBytes()
 	if len(jobs) == 0 {
@@ -226,8 +246,8 @@ func (c *Chain) advanceCheckpoint(now time.Time) {
 		return err
 	}, func(err error) {
 		c.finishStep(&m.increment)
-		c.finishStep(&m.snapshot)
-		c.finishStep(&m.increment) // The snapshot can have made it obsolete.
+		c.finishStep(&m.replacement)
+		c.finishStep(&m.increment) // The replacement can have made it obsolete.
 		if err == nil && c.IsWritingCheckpoint() && !c.isCheckpointUrgent() {
 			m.checkpoint.nextAt = now.Add(checkpointStepInterval)
 		}
@@ -252,8 +272,8 @@ func (c *Chain) EstimateUnwrittenBytes() uint64 { return c.unwrittenSnapshotByte
 func (c *Chain) updateUnwrittenBytes() {
 	m := &c.maintenance
 	byteCount := max(c.GetCommitted().CountAccounts()*accountBytes, m.lastSnapshot.bytes)
-	if m.snapshot != nil && m.snapshot.Writer.Segments != nil {
-		byteCount -= min(byteCount, m.snapshot.Writer.Segments.GetEnd())
+	if m.replacement != nil && m.replacement.Begin == 0 && m.replacement.Writer.Segments != nil {
+		byteCount -= min(byteCount, m.replacement.Writer.Segments.GetEnd())
 	}
 	c.unwrittenSnapshotBytes.Store(byteCount)
 }
@@ -273,8 +293,23 @@ func (c *Chain) finishStep(slot **unfinishedCheckpoint) {
 	}
 	m := &c.maintenance
 	job.point.Checkpoint = *job.Result
-	c.setNewestCheckpoint(*job.Result, job.Paged, job.changes)
 	isOvertaken := job.Result.Header.Height < c.manifest.Load().restart.Header.Height
+	tail := checkpointTail{*job.Result, job.changes, job.Paged}
+	if isOvertaken {
+		c.replaceTail(&m.successor, tail)
+		m.overtakenCount++
+	} else {
+		c.replaceTail(&m.current, tail)
+	}
+	if job.Begin > 0 {
+		c.releaseID(job.reservationID)
+	}
+	if slot == &m.replacement && !isOvertaken {
+		c.replaceTail(&m.successor, checkpointTail{})
+		if m.increment != nil {
+			m.increment.isObsolete = true
+		}
+	}
 	if job.Paged != nil {
 		job.Paged.SetSegments(job.Writer.Segments)
 		c.state.ExtendPageTable(job.Paged.Table, job.Encoder)
@@ -296,13 +331,10 @@ func (c *Chain) finishStep(slot **unfinishedCheckpoint) {
 	})
 	if job.Begin == 0 {
 		m.lastSnapshot = snapshotMark{height: job.Result.Header.Height, bytes: job.Result.Bytes, replayPosition: job.point.replayPosition}
-		if m.increment != nil {
-			m.increment.isObsolete = true
-		}
 	}
 }
 
 // IsWritingCheckpoint reports whether later calls of Maintain must continue a checkpoint.
 func (c *Chain) IsWritingCheckpoint() bool {
-	return c.maintenance.snapshot != nil || c.maintenance.increment != nil
+	return c.maintenance.replacement != nil || c.maintenance.increment != nil
 }

@@ -1,6 +1,7 @@
 package chain_test
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/internal/storage/store/storetest"
+	"github.com/nalora/nalora/protocol"
 )
 
 // incrementLimits give a checkpoint an increment for every block.
@@ -104,4 +106,54 @@ func TestInstalledSnapshotGetsIncrementsAndEndsTheUnfinishedCheckpoint(t *testin
 	restarted := node.LosePower()
 	require.Equal(t, node.GetHeight(), restarted.GetHeight())
 	requireIntact(t, restarted)
+}
+
+func TestIncrementsBoundTheReplayWhileANewSnapshotCatchesUp(t *testing.T) {
+	const accountCount, transferCount = 120_000, 30_000
+	reference := ledgertest.NewNetwork(ledgertest.Options{Balance: 1 << 40}).NewChain(t, 0)
+	// appendPayouts credits the count accounts that are numbered from firstNumber on, and creates those that do not exist.
+	appendPayouts := func(firstNumber, count int) {
+		content := reference.SignTransfer(reference.GetAccount(1), protocol.Address{}, 1).TransactionContent
+		sender, _ := reference.State.GetAccount(content.Sender)
+		transactions := make([]*protocol.Transaction, count)
+		for index := range transactions {
+			binary.BigEndian.PutUint32(content.Recipient.KeyHash[:], uint32(firstNumber+index))
+			content.Nonce = sender.Nonces.Highest + uint64(1+index)
+			transactions[index] = content.AttachSignature(protocol.Signature{})
+		}
+		require.Empty(t, reference.AppendTransactions(transactions...).Skipped)
+	}
+	replayedCount, limits := 0, chain.Limits{CheckpointBlocks: 50, IncrementBytes: 1}
+	node := chaintest.NewNode(t, reference, chain.Config{Limits: limits, OnReplay: func(*ledger.Result) { replayedCount++ }})
+	advanceNode := func() {
+		node.Now = node.Now.Add(2 * time.Second)
+		node.FinalizeThrough(reference.State.Head().Header.Height)
+		node.RunJobs()
+		require.NoError(t, node.Sync())
+	}
+	for firstNumber := 0; firstNumber < accountCount; firstNumber += transferCount {
+		appendPayouts(firstNumber, transferCount)
+		advanceNode()
+	}
+	listCheckpoints := func() []string {
+		names, err := node.Disk.List(dataDirectory + "/checkpoints")
+		require.NoError(t, err)
+		return slices.Sorted(slices.Values(names))
+	}
+	for initialNames := listCheckpoints(); slices.Equal(initialNames, listCheckpoints()); { // Until a snapshot starts.
+		appendPayouts(0, 1)
+		advanceNode()
+	}
+	for index := range 4 { // The increment of these blocks in that snapshot takes four steps.
+		appendPayouts(index*transferCount, transferCount)
+	}
+	advanceNode()
+	for range 8 {
+		appendPayouts(0, 1)
+		advanceNode()
+		replayedCount = 0
+		require.Equal(t, node.GetHeight(), node.LosePower().GetHeight())
+		require.LessOrEqual(t, replayedCount, 1)
+	}
+	require.False(t, node.IsWritingCheckpoint())
 }

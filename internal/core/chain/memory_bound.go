@@ -41,7 +41,21 @@ func (c *Chain) countServedRecords() (count int) {
 // limitResidents applies GetResidentLimit, less what downloads take of the same memory.
 func (c *Chain) limitResidents() {
 	sharedLimit := c.checkpoints.ApplyMemoryLimit(math.MaxInt32, checkpoint.BytesPerResidentAccount)
+	if c.isGenesisPaged() {
+		sharedLimit = sharedLimit * 2 / 5
+	}
 	c.state.SetResidentLimit(min(c.config.Limits.ResidentAccounts, max(sharedLimit/2, sharedLimit-c.countServedRecords()/2)))
+}
+
+// isGenesisPaged reports whether the state reads from genesisScratch. No increment frees its modified records until the first
+// snapshot is complete, so those get most of the memory of the resident accounts.
+func (c *Chain) isGenesisPaged() bool { return c.genesisScratch != nil && c.accounts == nil }
+
+func (c *Chain) getPinnedLimit() int {
+	if c.isGenesisPaged() {
+		return 4 * c.checkpoints.GetPinnedLimit()
+	}
+	return c.checkpoints.GetPinnedLimit()
 }
 
 // countPinnedRecords returns the number of records that finishing the due checkpoints would free.
@@ -59,13 +73,13 @@ func (c *Chain) countPinnedRecords() (count int) {
 // isCheckpointUrgent reports whether only a finished checkpoint frees the memory that the state is about to need.
 func (c *Chain) isCheckpointUrgent() bool {
 	isIndexed := c.accounts != nil
-	return c.countPinnedRecords() > c.checkpoints.GetPinnedLimit()/2 ||
+	return c.countPinnedRecords() > c.getPinnedLimit()/2 ||
 		(!isIndexed && (c.genesisScratch != nil || c.state.CountResidentAccounts() > c.checkpoints.GetResidentLimit()))
 }
 
 // checkPinnedRecords fails while the checkpoints must catch up before another block.
 func (c *Chain) checkPinnedRecords() error {
-	if count, limit := c.countPinnedRecords(), c.checkpoints.GetPinnedLimit(); count > limit {
+	if count, limit := c.countPinnedRecords(), c.getPinnedLimit(); count > limit {
 		return fmt.Errorf("%w: %d account records wait for it, the limit is %d", ErrCheckpointBehind, count, limit)
 	}
 	return nil

@@ -1,10 +1,13 @@
 package checkpoint
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
+	"slices"
 
 	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/storage/store"
 )
 
@@ -12,8 +15,9 @@ const (
 	// verificationRequestName is the file that makes Open read all of a checkpoint before it relies on it.
 	verificationRequestName = "verify-checkpoint"
 	// readersPerCore and maxReaderCount bound the concurrent reads of absent accounts, which mostly wait for the disk.
-	readersPerCore = 4
-	maxReaderCount = 16
+	readersPerCore   = 4
+	maxReaderCount   = 16
+	summaryBatchSize = 4
 )
 
 // Paged is an indexed checkpoint from which the state can read its idle accounts. It implements ledger.Storage.
@@ -88,17 +92,40 @@ func (p *Paged) readSummaries(stored *Checkpoint, segments *store.Segments, summ
 		return nil, err
 	}
 	opener, err := ledger.NewCheckpointOpener(config.Genesis, &stored.Header, newestManifest, p)
-	visitor := store.Visitor{VisitDamage: ReportDamage, VisitRecord: func(_ store.Position, record []byte) error {
-		return opener.AddSummaryRecord(record)
-	}}
-	for index := 0; err == nil && index < len(summaries); index++ {
-		_, err = segments.Scan(summaries[index].Begin, summaries[index].End, visitor)
+	// The next summaries are read and their checksums verified while the opener takes the previous ones.
+	for records := [][][]byte(nil); err == nil && len(records)+len(summaries) > 0; {
+		previous, batch := records, summaries[:min(len(summaries), summaryBatchSize)]
+		summaries, records = summaries[len(batch):], make([][][]byte, len(batch))
+		errs := make([]error, 1+len(batch))
+		parallel.RunIndexes(config.CoreCount, len(errs), func(index int) {
+			if index > 0 {
+				records[index-1], errs[index] = readRecords(segments, batch[index-1])
+				return
+			}
+			for _, record := range slices.Concat(previous...) {
+				if errs[0] = opener.AddSummaryRecord(record); errs[0] != nil {
+					break
+				}
+			}
+		})
+		err = cmp.Or(errs...)
 	}
 	var state *ledger.State
 	if err == nil {
 		state, p.Table, err = opener.Finish(config.CoreCount, p.owner.IsVerificationRequested())
 	}
 	return state, err
+}
+
+func readRecords(segments *store.Segments, positions store.Range) (records [][]byte, err error) {
+	_, err = segments.Scan(positions.Begin, positions.End, store.Visitor{
+		VisitDamage: ReportDamage,
+		VisitRecord: func(_ store.Position, record []byte) error {
+			records = append(records, record)
+			return nil
+		},
+	})
+	return records, err
 }
 
 // RunStorage reads the checkpoint while it is unfinished. It implements ledger.Storage.
