@@ -64,6 +64,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Where the time goes](where-the-time-goes.md)
 - [The fleet at version 4](fleet-of-version-4.md)
 - [Telling the product from the machine](benchmark-method.md)
+- [The national peak's busiest shard](national-shard.md)
 - [Another pass over the cost of a transfer](transfer-cost.md)
 - [Throughput of versions 1 and 2 on one machine](earlier-figures.md)
 - [What version 2 costs per transfer](version-2-cost.md)

@@ -53,7 +53,15 @@ The same-shard p99 was infinite with their rows, and 165 ms without.
 | One record at a time, and ranks | 230 | 223 | 11,309 |
 | Also concurrent sections, 32-bit samples and a GC target of 15% | 132 | 187 | 7,398 |
 
-An account's key costs 10 µs, so `inventory` needs a computed 2,000 core-seconds for 200 million, and each node's host 125 for its shard. A table of 8,192 multiples of the base point with shared
+The setup of that scenario was measured once for each kind of host, with an inventory of 496 hosts. The whole network has not run.
+
+| Step | CPU seconds | Memory |
+| --- | --- | --- |
+| `inventory` | 2,286 | Not measured |
+| One of 32 load processes, with 844,078 rows | 61 | 474 MiB at its peak |
+| A validator's host, and its node | 142 and 18 | 443 MiB and 3.3 GiB afterwards |
+
+Most of that derives keys, at 10 µs each. A table of 8,192 multiples of the base point with shared
 inversions took 5.8 to 6.7 µs. That did not justify a second implementation of the curve, and it is not in the history.
 
 ## Real clients
