@@ -121,6 +121,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 ## Checks
 
 - [What continuous integration runs, and what it costs](continuous-integration.md)
+- [Running the checks concurrently](concurrent-checks.md)
 - [The simulator](simulator.md)
 - [Fault runs of version 4 on three cores](fault-runs-of-version-4.md)
 - [Finding rare liveness faults from near misses](near-misses.md)
