@@ -50,6 +50,17 @@ func (r *Restore) GetNextRequest() PartRequest {
 	return PartRequest{PartID: r.next, MinBytes: r.chain.config.Limits.SnapshotResponseBytes}
 }
 
+// PredictNextRequest returns what GetNextRequest will return once AddParts has accepted response, if both requests are for chunks.
+func (r *Restore) PredictNextRequest(response []byte) (_ PartRequest, isKnown bool) {
+	var parts PartList
+	request := r.GetNextRequest()
+	if request.Kind != PartChunk || codec.Decode(response, &parts) != nil {
+		return request, false
+	}
+	request.Index += uint64(len(parts))
+	return request, len(parts) > 0 && request.Index < r.layout.chunkCount
+}
+
 // GetCertifiedHeight returns the height of the snapshot once its certificate is verified, and until then 0.
 func (r *Restore) GetCertifiedHeight() uint64 {
 	if !r.isTipVerified {

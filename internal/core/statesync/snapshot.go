@@ -66,6 +66,11 @@ type snapshotDownload struct {
 	// deadline is when the offer of another snapshot ends the attempt, and allowance what the last response left of it.
 	deadline  time.Time
 	allowance time.Duration
+	// isPrefetching is set while a response is stored whose source has been sent the next request, under requestID. early is the
+	// response to that, if it has arrived meanwhile.
+	isPrefetching    bool
+	isComparisonOwed bool // The prefetched request has missed a comparison, so the next is not prefetched.
+	early            *response
 	// nextAttemptAt follows an attempt that has found no room.
 	nextAttemptAt time.Time
 }
@@ -186,7 +191,7 @@ func (s *Syncer) requestParts(now time.Time) {
 	for _, recipient := range recipients {
 		s.sendRequest(now, &d.requester, recipient, KindGetParts, new(d.restore.GetNextRequest()))
 	}
-	d.resendAt, d.needsComparison = now.Add(max(time.Duration(d.timeoutCount+1)*pollInterval, s.link.getTimeout(now))), true
+	d.resendAt, d.needsComparison = now.Add(s.getResendInterval(now)), true
 }
 
 // beginSnapshot drops the other offers. Polls renew them, so that a partition does not use up attempts.
@@ -201,14 +206,26 @@ func (s *Syncer) beginSnapshot(now time.Time, source peer.ID) {
 }
 
 func (s *Syncer) awaitParts(now time.Time) {
+	s.snapshot.requestID++
+	s.snapshot.isComparisonOwed = false
+	s.setPartsDeadline(now)
+}
+
+func (s *Syncer) getResendInterval(now time.Time) time.Duration {
+	return max(time.Duration(s.snapshot.timeoutCount+1)*pollInterval, s.link.getTimeout(now))
+}
+
+func (s *Syncer) setPartsDeadline(now time.Time) {
 	d := &s.snapshot
-	d.requestID++
 	d.state, d.awaitedSince, d.resendAt = snapshotWaiting, now, now
 	d.deadline = now.Add(d.allowance + max(d.getPartInterval(), s.link.getTimeout(now)))
 }
 
 func (s *Syncer) handleParts(received *response) {
 	d, receivedAt, from := &s.snapshot, received.receivedAt, received.source
+	if d.isPrefetching && received.RequestID == d.requestID {
+		d.early = received
+	}
 	if d.state != snapshotWaiting || received.RequestID != d.requestID {
 		return
 	}
@@ -223,8 +240,11 @@ func (s *Syncer) handleParts(received *response) {
 	if !d.restore.GetNextRequest().IsInterchangeable() {
 		d.manifestSource = from
 	}
+	responseTime := receivedAt.Sub(d.awaitedSince)
+	s.prefetchParts(received)
 	d.restore.AddParts(received.body, func(now time.Time, isFinished bool, err error) {
-		if err == nil {
+		isPrefetching, early := d.isPrefetching, d.early
+		if d.isPrefetching, d.early = false, nil; err == nil {
 			s.measureLink(now, received)
 		}
 		switch {
@@ -239,11 +259,39 @@ func (s *Syncer) handleParts(received *response) {
 			s.removeSnapshotSource(now, from, err)
 		default:
 			d.certifiedHeight = d.restore.GetCertifiedHeight()
-			d.recordResponse(from, receivedAt.Sub(d.awaitedSince))
-			d.needsComparison = d.needsComparison || s.config.Random.IntN(comparisonPeriod) == 0
-			s.awaitParts(now)
+			d.recordResponse(from, responseTime)
+			d.needsComparison = d.needsComparison || (d.isComparisonOwed && !isPrefetching) || s.config.Random.IntN(comparisonPeriod) == 0
+			if isPrefetching {
+				s.awaitPrefetchedParts(now, receivedAt, early)
+			} else {
+				s.awaitParts(now)
+			}
 		}
 	})
+}
+
+// prefetchParts sends the request that follows received before that is stored, so that the source and the link work meanwhile. It
+// does not while a comparison with an alternate is due.
+func (s *Syncer) prefetchParts(received *response) {
+	d := &s.snapshot
+	next, isKnown := d.restore.PredictNextRequest(received.body)
+	isComparisonDue := d.canAskAlternate() && (d.isComparisonOwed || received.receivedAt.Sub(d.awaitedSince) > slowFactor*d.fastestResponse)
+	if isKnown && received.source == d.source && !isComparisonDue && d.restore.RequestRoom() {
+		d.requestID, d.isPrefetching = d.requestID+1, true
+		s.sendRequest(received.receivedAt, &d.requester, d.source, KindGetParts, &next)
+	}
+}
+
+// awaitPrefetchedParts is awaitParts for the request that was sent at sentAt. early is its response, or nil.
+func (s *Syncer) awaitPrefetchedParts(now, sentAt time.Time, early *response) {
+	d := &s.snapshot
+	s.setPartsDeadline(now)
+	d.isComparisonOwed, d.needsComparison = d.needsComparison, true
+	d.awaitedSince, d.resendAt = sentAt, now.Add(s.getResendInterval(now))
+	if early != nil {
+		d.awaitedSince, early.receivedAt = now.Add(-early.responseTime), now
+		s.handleParts(early)
+	}
 }
 
 // recordResponse makes the sender of a valid response the source.
