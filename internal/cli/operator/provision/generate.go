@@ -2,6 +2,7 @@ package provision
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -172,7 +173,7 @@ func (g *generator) writeFiles(result *protocol.Genesis, allocations []*allocati
 	}
 	for shard, accounts := range allocations {
 		path := filepath.Join(g.directory, genesis.GetAllocationsFileName(protocol.ShardID(shard)))
-		if err := genesis.WriteAllocations(path, accounts); err != nil {
+		if err := errors.Join(genesis.WriteAllocations(path, accounts), os.Remove(accounts.Path)); err != nil {
 			return err
 		}
 	}

@@ -219,7 +219,8 @@ func (r *Index) extendQueue(blockTime protocol.Timestamp) Queue {
 		}
 		last := &queue[len(queue)-1]
 		count := min(len(remaining), r.segmentLength-len(last.keys))
-		last.keys, remaining = slices.Concat(last.keys, remaining[:count]), remaining[count:]
+		// Only a block that has been rolled back has used the spare capacity.
+		last.keys, remaining = append(slices.Grow(last.keys, r.segmentLength-len(last.keys)), remaining[:count]...), remaining[count:]
 		last.Hash, last.time = protocol.HashValue(last), blockTime
 	}
 	return queue
