@@ -331,8 +331,8 @@ class Checker:
                         for a, e in self.statements.items())
             known += sum(entry.kind == ISSUED for address, entries in self.statements.items() if get_shard(address) == shard
                          for entry in entries)  # The ledger stores each bank reference as an account.
-            self.expect(size == 2 * (known + 1), "LEDGER",
-                        f"shard {shard} has {size} account leaves, expected {2 * (known + 1)}")
+            expected_size = (1 << known.bit_length()) + known + 1  # The padded link leaves, the list head and the accounts.
+            self.expect(size == expected_size, "LEDGER", f"shard {shard} has {size} account leaves, expected {expected_size}")
 
     def is_in_flight(self, entry: Receipt) -> bool:
         """Return whether entry is a debit beyond the destination's certified cursor."""
