@@ -34,14 +34,15 @@ func (p *Pool) GetConfirmedWaitingSince() (earliest time.Time) {
 }
 
 // GetBacklogTime returns a time before which most active gateways have sent a batch that is neither final nor in pendingIDs,
-// or zero. A gateway is active while it has such a batch, and for listLifetime after its last one.
+// or zero. A gateway is active while it has such a batch, and for listLifetime after its last one. Batch.IsInline makes no batch
+// older, since one faulty gateway can be the only one that a member sees.
 func (p *Pool) GetBacklogTime(now time.Time, pendingIDs map[protocol.Hash]bool) time.Time {
 	var arrivals []time.Time
 	activeCount := 0
 	for _, queue := range p.sources {
 		entries := p.listProposable(now, queue)
 		if index := slices.IndexFunc(entries, func(queued *entry) bool { return !pendingIDs[queued.id] }); index >= 0 {
-			arrivals, activeCount = append(arrivals, entries[index].receivedAt), activeCount+1
+			arrivals, activeCount = append(arrivals, entries[index].arrivedAt), activeCount+1
 		} else if queue.isGateway && now.Sub(queue.activeAt) < listLifetime {
 			activeCount++
 		}

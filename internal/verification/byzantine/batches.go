@@ -66,14 +66,16 @@ func (badSignatures) sendFlood(n *Node) {
 // duplicateBatches floods the members with the same validly signed transfers, none of which can execute.
 type duplicateBatches struct{ transactions []*protocol.Transaction }
 
-func (b *duplicateBatches) createBatch(n *Node) []byte {
+func (b *duplicateBatches) createBatch(n *Node) []byte { return n.encodeBatch(b.getTransactions(n)) }
+
+func (b *duplicateBatches) getTransactions(n *Node) []*protocol.Transaction {
 	if b.transactions == nil {
 		count := n.config.Flood.TransactionCount
 		b.transactions = n.buildTransactions(count, func(content protocol.TransactionContent) *protocol.Transaction {
 			return content.Sign(n.config.NodeKey)
 		})
 	}
-	return n.encodeBatch(b.transactions)
+	return b.transactions
 }
 
 func (b *duplicateBatches) sendFlood(n *Node) {
@@ -81,13 +83,25 @@ func (b *duplicateBatches) sendFlood(n *Node) {
 }
 
 // bypassLeader sends such batches to every member but the leader, so that the members might remove it for omitting them.
+// In every other second they are frequent, and claim that the leader has had them first.
 type bypassLeader struct{ source duplicateBatches }
 
+// inlineBatchesPerFlood leaves a member no time without an unproposed batch.
+const inlineBatchesPerFlood = 8
+
 func (b *bypassLeader) sendFlood(n *Node) {
-	payload, leader := b.source.createBatch(n), n.getLeader(0)
-	for _, member := range n.getCommittee().Directory.NodeKeys {
-		if member != leader {
-			n.sendAfter(0, member, peer.TopicBatch, payload)
+	batch, leader := mempool.Batch{Transactions: b.source.getTransactions(n), IsInline: n.now.Unix()%2 == 0}, n.getLeader(0)
+	batchCount := 1
+	if batch.IsInline {
+		batchCount = inlineBatchesPerFlood
+	}
+	for index := range batchCount {
+		batch.Salt = n.config.Random.Uint64()
+		payload := codec.Encode(&batch)
+		for _, member := range n.getCommittee().Directory.NodeKeys {
+			if member != leader {
+				n.sendAfter(time.Duration(index)*n.config.Flood.Interval/inlineBatchesPerFlood, member, peer.TopicBatch, payload)
+			}
 		}
 	}
 }

@@ -72,3 +72,28 @@ func TestFalseClaimsAndWithheldBatchesRemoveNoHonestLeader(t *testing.T) {
 		})
 	}
 }
+
+// The honest gateways send their batches only to the leader, so the faulty one is the only gateway that the other members see.
+func TestOnlyVisibleGatewayRemovesNoHonestLeader(t *testing.T) {
+	for _, roundTrip := range []time.Duration{2 * time.Millisecond, 10 * time.Millisecond, 25 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			t.Parallel()
+			p := drawPlan(behaviorTestSeed)
+			p.selectBehavior("bypass_leader")
+			p.shards, p.roundTrip, p.epochDuration = p.shards[:1], roundTrip, 24*time.Hour
+			w := newWorld(p, nil)
+			s := w.shards[0]
+			for _, h := range w.hosts {
+				h.installSigner(true)
+				h.startProcess()
+			}
+			s.repeatAtRandom(30*time.Millisecond, func() { s.submitBatch(s.drawTransaction()) })
+			w.RunFor(time.Second)
+			_, expectedTerm := s.findLeader()
+			w.RunFor(8 * time.Second)
+			_, term := s.findLeader()
+			require.Nil(t, w.violation)
+			require.Equal(t, expectedTerm, term)
+		})
+	}
+}
