@@ -26,10 +26,12 @@ type downloadAttempt struct {
 	secondsPerKey  float64   // Of the last page.
 	waitingSince   time.Time // The arrival of the last page, or the end of a pause. It is zero before the first page.
 	isPaused       bool
+	pausedSeconds  float64 // The sum of all pauses.
 }
 
 // downloadScheduler gives the link to the attempt that is expected to finish first. A client cannot tell a slow gateway from a slow
 // link, so a further attempt starts in both cases. It is paused unless it is faster, and keeps its keys in case the other one fails.
+// The pauses of an attempt last no longer than it needs to finish, because a faulty gateway can keep appearing to be faster.
 type downloadScheduler struct {
 	mutex    sync.Mutex
 	attempts []*downloadAttempt
@@ -68,10 +70,11 @@ func (s *downloadScheduler) canRequestPage(attempt *downloadAttempt) bool {
 		return true
 	}
 	if attempt.isPaused {
+		attempt.pausedSeconds += time.Since(attempt.waitingSince).Seconds()
 		attempt.waitingSince = time.Now()
 	}
 	ownSeconds := attempt.estimateRemainingSeconds()
-	attempt.isPaused = slices.ContainsFunc(s.attempts, func(other *downloadAttempt) bool {
+	attempt.isPaused = attempt.pausedSeconds < ownSeconds && slices.ContainsFunc(s.attempts, func(other *downloadAttempt) bool {
 		return other != attempt && !other.isPaused && other.estimateRemainingSeconds() < ownSeconds
 	})
 	return !attempt.isPaused

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -182,6 +183,28 @@ func TestKeysArriveAtTheRateOfTheLinkOrOfTheFastestGateway(t *testing.T) {
 			startedAt = time.Now()
 			n.requireUsedKeys(t.TempDir(), keyCount)
 			require.Less(t, time.Since(startedAt), 5*time.Second)
+		}
+	})
+}
+
+// Its fast pages keep the honest gateways' downloads paused, and each pause is shorter than their estimates.
+func TestGatewayThatAlternatesFastAndSlowPagesDelaysKeysByABoundedFactor(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		const keyCount, keyBytes, bytesPerSecond = 60_000, 16, 64_000
+		const honestDuration = keyCount * keyBytes / bytesPerSecond * time.Second
+		n.useKeys(0, keyCount)
+		honest := gatewayFault{keyLink: newMockLink(bytesPerSecond)}
+		for range 2 { // The order of the gateways is random.
+			var pageCount atomic.Int64
+			n.setFaults(honest, honest, gatewayFault{alterKeys: func(keys []byte) []byte {
+				if pageCount.Add(1)%4 == 0 {
+					time.Sleep(honestDuration * 3 / 5)
+				}
+				return alterLastKey(keys[:min(len(keys), 1024*keyBytes)])
+			}})
+			startedAt := time.Now()
+			n.requireUsedKeys(t.TempDir(), keyCount)
+			require.Less(t, time.Since(startedAt), 3*honestDuration)
 		}
 	})
 }

@@ -23,3 +23,6 @@ Without `--key`, the same payment downloads 4,297 bytes.
 Unverified keys are not stored, so a download must fit one command's `--timeout`.
 
 A random key needs no download, but a stored key count that other hosts had made stale caused one. The commands now read the count before they generate a key.
+
+**A faulty gateway could renew the pauses.** By serving three pages at once and holding the fourth, it kept appearing to be the fastest. In the mock network, 60,000 keys that take 15 s
+on the link took 79 s, and the delay grows with the number of pages. An attempt's pauses now add up to at most its own estimate, and the same case takes 30 to 33 s in six runs.
