@@ -12,7 +12,8 @@ The page was not affected: it stores each intent before it signs.
 
 The rule is that each reported success is one payment, and at most one more is pending per content. Three cases follow from it.
 
-- Equal concurrent commands hold a lock and run in turn. Sharing the key would report two successes for one payment.
+- Equal concurrent commands hold a lock and run in turn. Sharing the key would report two successes for one payment. At a terminal the second is refused instead:
+  in a stall it waited without output, and paid again once the first had settled.
 - `wallet status` does not delete the record, since a user may check and then still repeat the command. `send --key` and `cancel --key` do.
 - A record that is a day old may belong to a payment whose result its user has seen in a statement, and resuming it would report an old payment as the new one. After an hour, an
   executed payment therefore makes the command refuse. One that has not executed is resumed, which pays once under either reading.

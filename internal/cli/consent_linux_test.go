@@ -2,6 +2,8 @@ package cli_test
 
 import (
 	"encoding/binary"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -39,4 +41,21 @@ func TestInteractivePaymentToAMissingAccountNeedsConsent(t *testing.T) {
 	require.NoError(t, err)
 	t.Logf("checked %d recipients in %s", len(recipients), time.Since(startedAt))
 	require.Equal(t, expected, statuses)
+}
+
+func TestEqualCommandAtATerminalIsRefusedWhileTheFirstRuns(t *testing.T) {
+	user := newTerminal(t)
+	network := user.startDevnet("--shards", "1")
+	send := []string{"wallet", "send", user.createWallet("payee.key", "0"), "10", "--yes"}
+	user.signalNodes(network, syscall.SIGSTOP, "validator-0-0", "validator-0-1")
+	first := user.startCommand(nil, append(send, "--timeout", "5m")...)
+	user.waitUntil("the first command holds its lock and its record", func() bool { return len(user.listPendingRecords()) == 2 })
+	var stderr strings.Builder
+	second, device := user.buildCommand(send...), openPseudoterminal(t, "")
+	second.Stdin, second.Stdout, second.Stderr = device, device, &stderr
+	require.Error(t, second.Run())
+	require.Contains(t, stderr.String(), "wait for its result")
+	user.signalNodes(network, syscall.SIGCONT, "validator-0-0", "validator-0-1")
+	require.NoError(t, first.Wait())
+	require.Equal(t, "10", user.readBalance("payee.key"))
 }

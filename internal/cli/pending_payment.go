@@ -76,7 +76,7 @@ func openPendingPayment(ctx context.Context, run walletRun, content protocol.Tra
 		return nil, fmt.Errorf("the state directory %s is not writable: %w", run.stateDirectory, err)
 	}
 	pending := &pendingPayment{path: filepath.Join(directory, protocol.HashValue(&content).String()+pendingRecordSuffix)}
-	if err := pending.acquireLock(ctx); err != nil {
+	if err := pending.acquireLock(ctx, !isInteractive(run.command)); err != nil {
 		return nil, fmt.Errorf("nothing was signed, because an equal command is still running: %w", err)
 	}
 	if err := pending.storeKey(ctx, run); err != nil {
@@ -87,10 +87,18 @@ func openPendingPayment(ctx context.Context, run walletRun, content protocol.Tra
 }
 
 // acquireLock repeats until it has locked the file that is at the lock's path, because each holder deletes its file.
-func (p *pendingPayment) acquireLock(ctx context.Context) error {
+// A person who repeats a command that hangs intends no second payment, so only a script may wait for the lock.
+func (p *pendingPayment) acquireLock(ctx context.Context, mayWait bool) error {
 	for p.lock = flock.New(p.path + ".lock"); ; {
-		if _, err := p.lock.TryLockContext(ctx, lockRetryInterval); err != nil {
-			return errors.Join(err, context.Cause(ctx))
+		switch isLocked, err := p.lock.TryLock(); {
+		case err != nil:
+			return err
+		case !isLocked && !mayWait:
+			return errors.New("wait for its result, or pass a new --key to pay a second time")
+		case !isLocked && !failover.Sleep(ctx, lockRetryInterval):
+			return context.Cause(ctx)
+		case !isLocked:
+			continue
 		}
 		locked, err := p.lock.Stat()
 		if current, statErr := os.Stat(p.lock.Path()); err == nil && statErr == nil && os.SameFile(locked, current) {
