@@ -31,10 +31,13 @@ func FormatReference(endToEndID, remittance string) string {
 	return referencePrefix + endToEndID + referenceSeparator + remittance
 }
 
-// HasEndToEndID reports whether FormatReference has put an ID into reference.
-func HasEndToEndID(reference string) bool {
+// RemoveRemittance returns the reference that has only the end-to-end ID of reference, or "" if it has none.
+func RemoveRemittance(reference string) string {
+	if !strings.HasPrefix(reference, referencePrefix) {
+		return ""
+	}
 	endToEndID, _ := parseReference(reference)
-	return endToEndID != notProvided
+	return FormatReference(endToEndID, "")
 }
 
 // parseReference reverses FormatReference. Any other reference is all remittance.

@@ -71,7 +71,8 @@ func newDuplicateFinder(journal *Journal, unpaidIndexes []int, start protocol.Ti
 		}
 		// No spreadsheet has formatted a message's reference, so it has no other form.
 		row := journal.states[index]
-		if strings.ContainsAny(row.Reference, "0123456789") && (journal.File.Message == nil || !iso20022.HasEndToEndID(row.Reference)) {
+		hasEndToEndID := journal.File.Message != nil && iso20022.RemoveRemittance(row.Reference) != ""
+		if strings.ContainsAny(row.Reference, "0123456789") && !hasEndToEndID {
 			key := Payment{Recipient: row.Recipient, Amount: row.Amount}
 			finder.variants.references[key] = append(finder.variants.references[key], row.Reference)
 		}
@@ -244,7 +245,7 @@ func (f *duplicateFinder) describeDuplicates(currency protocol.Currency) error {
 	if duplicateCount == 0 {
 		return f.describeEqualBatch()
 	}
-	if otherBatchName != "" {
+	if otherBatchName != "" && f.journal.File.Message == nil { // A message takes no --batch.
 		fmt.Fprintf(&examples, "If this file has the rows of that batch, pass --batch %q to skip what it has paid.\n", otherBatchName)
 	}
 	return fmt.Errorf(

@@ -6,6 +6,7 @@ import (
 	"hash/fnv"
 	"maps"
 
+	"github.com/nalora/nalora/internal/cli/wallet/iso20022"
 	"github.com/nalora/nalora/internal/cli/wallet/spreadsheet"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
@@ -18,13 +19,16 @@ var tagFingerprints = codec.Tag{Domain: "PF", Version: 1}
 
 // listMatchKeys returns partial copies of payment. Two payments resemble each other if they share one: they
 // have the same recipient and reference, or the same recipient and amount, with references that are empty or
-// that a spreadsheet may have rewritten, such as 00123 as 123.
+// that a spreadsheet may have rewritten, such as 00123 as 123, or that have the same end-to-end ID.
 func listMatchKeys(payment Payment) (keys []Payment) {
 	if payment.Reference != "" {
 		keys = append(keys, Payment{Recipient: payment.Recipient, Reference: payment.Reference})
 	}
 	if payment.Reference == "" || spreadsheet.IsConvertible(payment.Reference) {
 		keys = append(keys, Payment{Recipient: payment.Recipient, Amount: payment.Amount})
+	}
+	if idReference := iso20022.RemoveRemittance(payment.Reference); idReference != "" {
+		keys = append(keys, Payment{payment.Recipient, payment.Amount, idReference})
 	}
 	return keys
 }

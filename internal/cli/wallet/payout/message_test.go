@@ -177,6 +177,11 @@ func TestMessageIsPaidOnceAndReported(t *testing.T) {
 		require.ErrorIs(t, err, payout.ErrBatchConflict)
 		_, err = runMessage(t, readEdited("MAY-2027", "COPY"), ledger, payout.Options{})
 		require.ErrorIs(t, err, payout.ErrDuplicates)
+		for _, text := range []string{"May &amp;", ""} {
+			reworded := readEdited("MAY-2027", "REWORDED", "März &amp; &lt;April&gt;", text, "E-2<", "G-2<", "NOTPROVIDED", "G-3")
+			_, err = runMessage(t, reworded, ledger, payout.Options{})
+			require.ErrorContains(t, err, "resemble 1 of the 3 unpaid rows", "the ID, the recipient and the amount are those of a payment")
+		}
 		nextMonth := time.Now().AddDate(0, 1, 0).Format(time.RFC3339)
 		_, err = runMessage(t, readEdited("2020-05-30T09:00:00", nextMonth), ledger, payout.Options{})
 		require.ErrorContains(t, err, "Give a new payout a new MsgId")
