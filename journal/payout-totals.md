@@ -33,7 +33,12 @@ and damaged archives. Refusing every formula of a workbook that asks for a recal
 Of 190 generated variants of two CSV files and a workbook, none was misread. About 160 model-written titles, headings and columns then showed that the first search for currencies missed
 31 forms, such as `Payroll, kr`, `Amount in soles` and `USD (wire)` beside `EUR`. Two rules closed most of them: any word after "amount in" is a currency unless it is known to be
 something else, and a column that has the network's currency in one row may hold nothing else. An unlisted name without such a phrase, as in `Amount [XYZ]`, is still not found.
-The cost is a refusal, which names its flag, for titles such as `Sterling Ltd payroll`.
+The cost is a refusal, which names its flag, for titles such as `Hotel Krone`.
+
+A second set of 81 model-written files in another currency showed that the hand-written list knew few names outside English: 38 were paid, among them columns of `US-Dollar` and `British Pound`.
+No well-kept Go library has the names of currencies, so a script now writes them from the CLDR data in Node.js, as 90 KB. Whole names count anywhere. A noun counts in the position of a unit, or
+anywhere if it names four currencies or has a case ending. Matching every noun was rejected, because `take`, `slot` and `sum` are among them. Nine of the 81 are still paid: slang, compound words, `DM`,
+tokens' symbols, and a second column with equal amounts in another currency.
 
 A batch of 60,000 rows that fc9d777 had begun in the wrong unit and that was killed was refused with a total in the other unit, also under a new name. It resumed without a total on
 an empty host, and paid each row once.

@@ -16,11 +16,8 @@ const (
 	columnCurrency
 )
 
-var (
-	// identifierHeadingPattern matches the only headings under which numbers cannot be the balances.
-	identifierHeadingPattern = regexp.MustCompile(`(?i)(^|[ _])(id|no|nr|number|code|#|name)\.?$`)
-	totalLabelPattern        = regexp.MustCompile(`(?i)\b((sub)?totals?|sum|summe|gesamt)\b`)
-)
+// identifierHeadingPattern matches the only headings under which numbers cannot be the balances.
+var identifierHeadingPattern = regexp.MustCompile(`(?i)(^|[ _])(id|no|nr|number|code|#|name)\.?$`)
 
 var allocationColumns = []spreadsheet.Column{
 	columnAddress: {
@@ -38,7 +35,6 @@ type allocationReader struct {
 	balances *spreadsheet.AmountColumn
 	currency *spreadsheet.CurrencyChecker
 	search   *spreadsheet.CurrencySearch
-	sum      uint64
 }
 
 // readAllocations returns the accounts of each shard, in the order of the file, and a warning for each part of it that is ignored.
@@ -59,7 +55,7 @@ func (i *Inventory) readAllocations(spoolDirectory string) (_ []*allocationSpool
 	if err == nil {
 		reader.search, err = reader.currency.StartSearch(table, reader.balances.FieldIndex)
 		err = errors.Join(err, table.VisitRows(reader.readRow), reader.search.Finish(),
-			table.CheckSplitText(-1), reader.search.CheckMinorUnits())
+			table.CheckSplitText(-1), reader.search.CheckTitlesWithoutTotal(reader.balances.FieldIndex))
 		for _, spool := range reader.spools {
 			err = errors.Join(err, spool.flushBuffers(), spool.checkDuplicates())
 		}
@@ -90,10 +86,7 @@ func (r *allocationReader) readRow(row spreadsheet.Row) error {
 		return fmt.Errorf("balance is 0, expected 1 to %d minor units", uint64(protocol.MaxAmount))
 	case shardErr != nil:
 		return shardErr
-	case balance == r.sum && row.HasCell(totalLabelPattern.MatchString):
-		return errors.New("the row is labelled as a total, and equals the rows above it; remove it")
 	}
-	r.sum += balance
 	err := r.spools[address.Shard].appendAllocation(&protocol.Allocation{Address: address, Balance: balance}, row.Line)
-	return errors.Join(err, r.currency.CheckName(row.Cells[columnCurrency]), r.search.CheckRow(row))
+	return errors.Join(err, r.currency.CheckName(row.Cells[columnCurrency]), r.search.CheckRow(row), r.balances.CheckRowWithoutTotal(row))
 }

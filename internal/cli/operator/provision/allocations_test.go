@@ -2,6 +2,7 @@ package provision_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -17,7 +18,7 @@ func TestAmbiguousAllocationsAreRefused(t *testing.T) {
 	c := newCeremony(t)
 	c.inventory = "currency = { code = 'EUR', decimals = 2 }\n" + c.inventory
 	first, second := newAddress(0, 1).String(), newAddress(0, 2).String()
-	expandAddresses := strings.NewReplacer("@", first, "^", second).Replace
+	expandAddresses := strings.NewReplacer("@", first, "^", second, "%", newAddress(0, 3).String()).Replace
 	writeWorkbook := func(editWorkbook func(*excelize.File) error) string {
 		workbook := excelize.NewFile()
 		require.NoError(t, workbook.SetSheetRow("Sheet1", "A1", &[]any{"address", "balance"}))
@@ -36,6 +37,14 @@ func TestAmbiguousAllocationsAreRefused(t *testing.T) {
 		"two balance columns":          expandAddresses("address,balance,Corrected balance\n@,5,6\n"),
 		"two address columns":          expandAddresses("address,balance,New wallet\n@,5,^\n"),
 		"labelled as a total":          expandAddresses("name,address,balance\nLi,@,5\nTotal,^,5\n"),
+		`line 4: the row is labelled`:  expandAddresses("name,address,balance\nLi,@,7\nAl,^,5\nSous-total,%,5\n"),
+		`line 2: the row is labelled`:  expandAddresses("name,address,balance\nGesamtergebnis,%,12\nLi,@,7\nAl,^,5\n"),
+		"2,450 is either one amount":   expandAddresses("address,balance,name\n@,2,450\n^,100000,Li\n"),
+		`"thousands" can scale`:        expandAddresses("Opening balances, thousands\naddress,balance\n@,2450\n"),
+		"is a formula": writeWorkbook(func(workbook *excelize.File) error {
+			return errors.Join(workbook.SetSheetRow("Sheet1", "A3", &[]any{second, 2450000}),
+				workbook.SetCellFormula("Sheet1", "B3", "SUM(B2)"))
+		}),
 		"is hidden": writeWorkbook(func(workbook *excelize.File) error {
 			return workbook.SetColVisible("Sheet1", "B", false)
 		}),

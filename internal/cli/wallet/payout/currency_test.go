@@ -116,3 +116,32 @@ func TestCurrencyInPageHeaderOrFormatOfHeadingIsChecked(t *testing.T) {
 		testWorkbook{sheets: []string{sheet}, numberFormat: `@" (` + code + `)"`}.requireReading(t, majorUnits, expected)
 	}
 }
+
+func TestCurrencyNamesOfOtherLanguagesAreChecked(t *testing.T) {
+	for template, texts := range map[string]string{
+		"%\nrecipient;amount\n@;1": "Palkat kruunuina|Summat dollareina|Kwoty w dolarach|Částky v korunách|Összegek dollárban|" +
+			"Суммы в долларах|Pagos en libras|Tutarlar Türk Lirası|金额单位：美元|单位为人民币|単位:ドル|Payroll U.S.D.|Payroll ＵＳＤ|" +
+			"المبالغ بالدولار|Ποσά σε δολάρια|Lohn Schweizer Franken|Payroll in kuna|Sterling Ltd, in dollars|Payroll RON|TRY payroll",
+		"recipient;%\n@;1":                        "金额(美元)|Palkka (kruunua)",
+		"recipient;amount;Whg\n@;1;%":             "dollár|美元|US Dollar (USD)|Canadian dollar|US-Dollar|Schweizer Franken|British Pound",
+		"recipient;amount;Country\n@;1;FR\n@;2;%": "USD",
+	} {
+		for text := range strings.SplitSeq(texts, "|") {
+			_, err := readText(t, strings.Replace(template, "%", text, 1), majorUnits)
+			require.ErrorContains(t, err, "the network's is EUR", text)
+		}
+	}
+	for template, texts := range map[string]string{
+		"%\nrecipient;amount\n@;1": "Palkat euroina|金额单位：欧元|Суммы в евро|Grand livre de paie|Sterling Ltd payroll|Payroll (sum)|" +
+			"Frank Peters, Corona office|フランス支社",
+		"recipient;amount;Country\n@;1;%\n@;2;DE": "FR|KR",
+		"recipient;amount;Anrede\n@;1;%\n@;2;Hr.": "Fr.",
+		"recipient;amount;Saaja\n@;1;%\n@;2;Li":   "Ezra Pound|Frank|Dolores Libra",
+		"recipient;amount;Currency\n@;1;%":        "欧元|Euro",
+	} {
+		for text := range strings.SplitSeq(texts, "|") {
+			_, err := readText(t, strings.Replace(template, "%", text, 1), majorUnits)
+			require.NoError(t, err, text)
+		}
+	}
+}

@@ -23,8 +23,8 @@ func TestKnownIssueSimilarReferenceIsRefused(t *testing.T) {
 }
 
 func TestKnownIssueUnlistedCurrencyNameIsIgnored(t *testing.T) {
-	_, err := readText(t, "Palkat kruunuina\nRecipient;Amount\n@;1250.00", withTotal(majorUnits, 125000))
-	assert.Error(knownissue.ExpectFailure(t), err, "the Finnish title states crowns, and the network's currency is EUR")
+	_, err := readText(t, "Payroll in greenbacks\nRecipient;Amount\n@;1250.00", withTotal(majorUnits, 125000))
+	assert.Error(knownissue.ExpectFailure(t), err, "the title states dollars in slang, and the network's currency is EUR")
 }
 
 func TestKnownIssueBatchesWithoutRowsRefuseEachOther(t *testing.T) {

@@ -109,10 +109,19 @@ func (c *CurrencyChecker) CheckName(name string) error {
 	if name == "" || name == c.lastName {
 		return nil
 	}
-	codes := slices.Clone(resolveCurrency(name, c.Network.Code))
+	codes := resolveCurrency(name, c.Network.Code)
+	if codes == nil {
+		codes = getCurrencyNames().resolveCell(name)
+	}
 	if codes == nil {
 		codes = []string{strings.ToUpper(name)}
 	}
+	return c.checkCodes(name, codes)
+}
+
+// checkCodes is CheckName for a name that can stand for codes.
+func (c *CurrencyChecker) checkCodes(name string, codes []string) error {
+	codes = slices.Clone(codes)
 	if c.Network.Code != "" && !slices.Contains(codes, c.Network.Code) {
 		return fmt.Errorf("%w %.20q, but the network's is %s", ErrOtherCurrency, name, c.Network.Code)
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // A control total cannot show that a file is in another currency, so every text that can state one is searched.
@@ -25,24 +27,28 @@ var (
 	// statementPattern matches a phrase that announces the unit of the amounts. The submatch is the rest of the sentence.
 	statementPattern = regexp.MustCompile(`(?i)(?:\b(?:amounts?|values|sums|figures|betr[aä]ge?|montants?|import(?:es?|[io])|` +
 		`bedragen|sume)(?: are| is)? (?:in|en|în) |(?:` + currencyWordPattern + `)(?::\t?|\t) *)(\pL[^\t.;]*)`)
-	dollarPattern = regexp.MustCompile(`\bU\.?S\.?[ -](?i:cents?|dollars?)`)
+	dollarPattern = regexp.MustCompile(`\bU\.?S\.?[ -](?i:cents?|dollars?)|\bU\.S\.D\b`)
 	// unitEndPattern matches the text before a word that ends a cell as its unit.
 	unitEndPattern = regexp.MustCompile(`[(\[\t,:–—-] *$`)
 	// unitPositionPattern matches the text before a word that is in the position of a unit.
 	unitPositionPattern = regexp.MustCompile(`(?i)(?:(?:^|\PL)(?:in|en|w|i|v|em|` + currencyWordPattern + `)\PL+)$`)
 	// pageCodePattern matches the formatting codes of a page header.
 	pageCodePattern = regexp.MustCompile(`&(?:"[^"]*"|K[[:xdigit:]+-]{6}|\d+|[A-Z])`)
-	// signerPattern matches a given name that can also be a currency.
-	signerPattern = regexp.MustCompile(`(?i:approved|prepared|checked|signed|reviewed|authori[sz]ed) by:?\s+\pL+`)
+	// properNamePattern matches the name of a signer or of a firm, which can also be a currency.
+	properNamePattern = regexp.MustCompile(`(?i:approved|prepared|checked|signed|reviewed|authori[sz]ed) by:?\s+\pL+|` +
+		`\p{Lu}\p{Ll}+,? (?:Ltd|LTD|Limited|LL[CP]|Inc|(?i:plc)|GmbH|AG|Oy|SARL)\b`)
 	// absentValuePattern matches a cell that states no currency.
 	absentValuePattern = regexp.MustCompile(`(?i)\d|^(\PL*|n/?\.?a\.?|none|no|yes|same)$`)
-	nameHeadingPattern = regexp.MustCompile(`(?i)name|initials|payee|employee|beneficiary|recipient|supplier|vendor`)
+	nameHeadingPattern = regexp.MustCompile(`(?i)name|initials|payee|employee|beneficiary|recipient|supplier|vendor|` +
+		`country|\bland\b|\bpays\b|language|salutation|anrede`)
 	// noteHeadingPattern matches the heading of a column in which only some cells state a currency.
 	noteHeadingPattern = regexp.MustCompile(`(?i)^$|note|comment|remark|memo|info|unit|einheit|bemerkung|notiz|hinweis`)
 
 	// ambiguousNames are also words or abbreviations, as are the symbols of two ASCII letters.
 	ambiguousNames = strings.Fields("all amd ang bam bob cup gel mad mop pen php ron sos top try eth " +
 		"lei lev leva lira real rand won din crown sol sole dong taka lari dram som kip riel pula lek leu")
+	// capitalCodes are those of ambiguousNames that are currencies if only they are written in capitals.
+	capitalCodes = strings.Fields("GEL MAD PEN PHP RON TRY")
 	// layoutWords follow "amounts in" without being a unit.
 	layoutWords = strings.Fields("full total advance red bold italics brackets parentheses column this the unit units")
 	// ambiguousLabels are also the names of teams and people, which label a row or a sheet.
@@ -85,20 +91,29 @@ func splitHeading(heading string) []string {
 // checkText fails if text, whose cells are separated by tabs, names another currency. An ambiguous name counts only in the position
 // of a unit: after "in", alone in parentheses, or at the end of a cell after punctuation.
 func (c *CurrencyChecker) checkText(text string) error {
-	text = dollarPattern.ReplaceAllString(signerPattern.ReplaceAllString(text, ""), "USD")
+	text = dollarPattern.ReplaceAllString(properNamePattern.ReplaceAllString(norm.NFKC.String(text), ""), "USD")
+	if err := c.checkNames(text); err != nil {
+		return fmt.Errorf("%w; %s", err, currencyAdvice)
+	}
 	text = "\t" + camelCasePattern.ReplaceAllString(text, "$1$3 $2$4") + "\t"
 	for _, bounds := range wordPattern.FindAllStringIndex(text, -1) {
 		before, word, after := text[max(0, bounds[0]-maxStatementBytes):bounds[0]], text[bounds[0]:bounds[1]], text[bounds[1]:]
-		if !c.isKnownName(word) {
+		isOnlyNoun := !c.isKnownName(word) // It then counts as an ambiguous name.
+		codes := getCurrencyNames().nouns[word]
+		if isOnlyNoun && (codes == nil || utf8.RuneCountInString(word) < minNounRunes) {
 			continue
 		}
 		endsPhrase := !strings.HasPrefix(after, " ") || word == strings.ToUpper(word)
 		isEnclosed := unitEndPattern.MatchString(before) && strings.ContainsAny(strings.TrimPrefix(after, ".")[:1], ")]\t")
 		isUnitPosition := (endsPhrase && unitPositionPattern.MatchString(before)) || (isEnclosed && !isCapitalized(word) && word != "all")
-		if isAmbiguousName(word) && !isUnitPosition {
+		isCode := slices.Contains(capitalCodes, word) && text != strings.ToUpper(text)
+		if (isOnlyNoun || isAmbiguousName(word)) && !isUnitPosition && !isCode {
 			continue
 		}
-		if err := c.CheckName(word); err != nil {
+		if !isOnlyNoun {
+			codes = resolveCurrency(word, c.Network.Code)
+		}
+		if err := c.checkCodes(word, codes); err != nil {
 			return fmt.Errorf("%w; %s", err, currencyAdvice)
 		}
 	}
@@ -135,7 +150,7 @@ type otherColumn struct {
 	fieldIndex int
 	isNamed    bool // Its heading has a word for currency.
 	isNotes    bool
-	hasNames   bool // Those of people or firms.
+	hasNames   bool // Those of people, firms, countries or languages.
 	lastCell   string
 	hasOwnCode bool  // A cell is the currency of the amounts.
 	nameErr    error // Of the first ambiguous name of another currency.
@@ -185,18 +200,6 @@ func (c *CurrencyChecker) StartSearch(table *Table, amountField int) (*CurrencyS
 	return search, nil
 }
 
-// CheckMinorUnits fails if a title names a currency but no minor unit. It is for a table of minor units without a control total.
-func (s *CurrencySearch) CheckMinorUnits() error {
-	for _, title := range s.table.source.sample {
-		words := wordPattern.FindAllString(getRecordText(title), -1)
-		index := slices.IndexFunc(words, func(word string) bool { return s.checker.isKnownName(word) && !isAmbiguousName(word) })
-		if title.line < s.table.header.line && index >= 0 && !slices.ContainsFunc(words, isMinorUnitWord) {
-			return fmt.Errorf("line %d: %s is a major unit, but %w", title.line, words[index], errMinorUnits)
-		}
-	}
-	return nil
-}
-
 // CheckRow checks all the text of a note or a total, and otherwise the cells that only state a currency.
 func (s *CurrencySearch) CheckRow(row Row) error {
 	if !row.HasCell(s.table.isValue) {
@@ -240,11 +243,15 @@ func (s *CurrencySearch) checkCell(column *otherColumn, cell string, line int) e
 	locateError := func(err error) error {
 		return fmt.Errorf("line %d: column %s: %w; %s", line, s.table.DescribeField(column.fieldIndex), err, currencyAdvice)
 	}
+	if codes := getCurrencyNames().resolveCell(cell); codes != nil && !s.checker.isKnownName(cell) {
+		column.hasOwnCode = true
+		return s.checker.checkCodes(cell, codes)
+	}
 	name := s.checker.parseStatement(cell)
 	isText := name == "" || name == "all" || name == "ft" || (isCapitalized(name) && (column.hasNames || isAmbiguousName(name))) ||
 		(column.hasNames && isAmbiguousLabel(name))
 	switch {
-	case name != "" && (column.isNamed || (column.isNotes && !isAmbiguousName(name)) || (name != cell && !isCapitalized(name))):
+	case name != "" && (column.isNamed || (column.isNotes && !isAmbiguousName(name)) || (name != cell && !isCapitalized(name) && !isText)):
 		column.hasOwnCode = true
 		return s.checker.CheckName(name)
 	case isText && (column.textErr != nil || absentValuePattern.MatchString(cell)):
