@@ -34,6 +34,10 @@ All 36 seeded faults of `TestDoctoredHistoriesFail` are also run beside a lost a
 `scenarios/load-faults.toml` pauses one of four processes for 12 s and kills another. In one run on four cores no promise was violated, and all 23,086 undecided facts named one of the two.
 The same-shard p99 was infinite with their rows, and 165 ms without.
 
+`scenarios/stall-crowd.toml` plans over 400,000 waiting phones, and **has not run at that size**. At a quarter of its rate it ran once, at the lowest priority on a machine that was 63% busy with other work.
+Its 22 processes held about 102,000 waiting phones in 12 GB with `GOGC=50`, and none lacked a file descriptor or a port. The running shard's process had a p99 of 578 ms and a p99 lag of 33 ms. Every transfer settled,
+the last about 30 s after the stall, which violated `LIVENESS`. The full size needs a computed 50 GB and 30 cores for the load alone.
+
 ## Scale
 
 `national-full.toml` has 200 million accounts and 30 million transfers. Each load process kept about 130 bytes per account in arrays, and the merge signed every transfer again for its ID.
