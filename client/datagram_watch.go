@@ -83,7 +83,7 @@ func (n *connection) awaitNotice(ctx context.Context, client *Client, proof *pro
 		return false, false
 	}
 	delay := time.Duration(min(watch.notice.DelayMillis, uint64(maxNoticeDelay.Milliseconds()))) * time.Millisecond
-	return failover.Sleep(ctx, failover.AddJitter(delay)), true
+	return failover.Sleep(ctx, failover.AddJitter(delay)) && failover.AwaitLocalDelay(ctx), true
 }
 
 // awaitClosingHash returns the gateway's own statement from its watch of epoch, or nil if the client must ask for it.
