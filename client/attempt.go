@@ -35,6 +35,7 @@ func (l *lane) startAttempt(now time.Time, selected *route, batch []*transfer) {
 	selected.attempts = append(selected.attempts, started)
 	selected.inFlightCount += len(batch)
 	selected.unansweredCount++
+	selected.sentAt = now
 	l.client.workers.Go(started.runAttempt)
 }
 

@@ -4,6 +4,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/nalora/nalora/api/datagram"
@@ -14,6 +15,8 @@ import (
 const (
 	// maxNoticeDelay bounds datagram.Notice.DelayMillis. It exceeds the time in which one core sends a full table's results.
 	maxNoticeDelay = 10 * time.Second
+	// A waiting client asks its witnesses from a time between these before the end of the epoch.
+	minWitnessLead, maxWitnessLead = 2 * time.Minute, 10 * time.Minute
 	// A client that has its result asks for a missing notice again after noticePollDelay, and over HTTPS after noticeTimeout.
 	noticePollDelay, noticeTimeout = 500 * time.Millisecond, 3 * time.Second
 )
@@ -114,8 +117,10 @@ func (n *connection) awaitClosingHash(ctx context.Context, shard protocol.ShardI
 // askWitnesses has other operators than that of prover push the end of the stalled epoch, so that the result causes no request.
 func (s *singleTransfer) askWitnesses(now time.Time, prover *connection, proof *protocol.StallProof) {
 	const maxWatchedWitnesses = 4
+	// The waiting phones would otherwise all need a handshake at the same time. An ID is random.
+	lead := minWitnessLead + (maxWitnessLead-minWitnessLead)*time.Duration(s.Transaction.ID[0])/math.MaxUint8
 	checkpoint, err := s.client.GetCheckpoint(prover.gateway.Shard)
-	if err != nil || s.client.witnessCount < 0 || now.Add(protocol.StallProofLifetime).Before(checkpoint.Document.EndsAt.Time()) {
+	if err != nil || s.client.witnessCount < 0 || now.Add(lead).Before(checkpoint.Document.EndsAt.Time()) {
 		return
 	}
 	watchedCount := 0

@@ -18,6 +18,9 @@ const (
 	maxQueueingDelay = attemptTimeout / 4
 )
 
+// maxBatchDelay bounds the wait for a larger batch. A gateway with a backlog thus keeps delivering results, and does not look silent.
+const maxBatchDelay = 500 * time.Millisecond
+
 // lagMargin is the latency that a gateway may have beyond twice that of another.
 const lagMargin = 250 * time.Millisecond
 
@@ -29,6 +32,7 @@ type route struct {
 	inFlightCount   int
 	unansweredCount int           // The attempts without a first message.
 	window          int           // Shrinks to what an overloaded gateway admitted.
+	sentAt          time.Time     // Of the newest attempt.
 	progressAt      time.Time     // Of the newest verified result.
 	latency         time.Duration // Of that result; zero before the first.
 }
@@ -49,7 +53,10 @@ func (r *route) computeCapacity(now time.Time) int {
 
 // computeMinBatchSize paces the requests by the gateway's responses. A request costs it as much as ten transfers, so the clients of
 // a busy gateway must send fewer and larger ones. An unloaded one responds before a third request is due, or gets large batches anyway.
-func (r *route) computeMinBatchSize() int {
+func (r *route) computeMinBatchSize(now time.Time) int {
+	if !now.Before(r.sentAt.Add(maxBatchDelay)) {
+		return 0
+	}
 	return min(r.unansweredCount*r.unansweredCount*r.unansweredCount, probeSize)
 }
 

@@ -32,6 +32,8 @@ func TestLateResultsShrinkAWindowToItsFloorAndTimelyOnesRestoreIt(t *testing.T) 
 
 func TestUnansweredRequestsRaiseTheMinimumBatchSize(t *testing.T) {
 	for unansweredCount, expected := range map[int]int{0: 0, 1: 1, 2: 8, 3: 27, 7: probeSize, maxLaneAttempts: probeSize} {
-		require.Equal(t, expected, (&route{unansweredCount: unansweredCount}).computeMinBatchSize())
+		selected := &route{unansweredCount: unansweredCount, sentAt: time.Unix(1000, 0)}
+		require.Equal(t, expected, selected.computeMinBatchSize(selected.sentAt))
+		require.Zero(t, selected.computeMinBatchSize(selected.sentAt.Add(maxBatchDelay)))
 	}
 }

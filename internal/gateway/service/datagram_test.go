@@ -35,7 +35,11 @@ type datagramFixture struct {
 }
 
 func newDatagramFixture(t *testing.T, tableBytes int64, changes ...func(*ledgertest.Options)) *datagramFixture {
-	f := &datagramFixture{fixture: newFixture(t, changes...)}
+	return serveDatagrams(newFixture(t, changes...), tableBytes)
+}
+
+func serveDatagrams(inner *fixture, tableBytes int64) *datagramFixture {
+	f, t := &datagramFixture{fixture: inner}, inner.t
 	limiter, err := httplimit.New(httplimit.Config{CoreCount: 2})
 	require.NoError(t, err)
 	f.keyring, err = ticket.Open(time.Now(), filepath.Join(t.TempDir(), "keys"))
@@ -297,7 +301,7 @@ func TestOneOriginCannotFillTheTable(t *testing.T) {
 func TestWaitingExchangesNeedNoGoroutineAndAboutTheirCharge(t *testing.T) {
 	const count, sampleCount = 1000, 5
 	for _, charge := range []uint64{datagramserver.TransferBytes, datagramserver.CreditBytes, datagramserver.WatchBytes} {
-		f := newDatagramFixture(t, 64<<20)
+		f := serveDatagrams(newFixtureWithVerifiers(t, 0).catchUp(), 64<<20) // A running signature check holds megabytes.
 		p := f.newPhone(datagram.Request{})
 		goroutineCount, before := runtime.NumGoroutine(), measureLiveBytes()
 		var samples []uint64
@@ -313,10 +317,8 @@ func TestWaitingExchangesNeedNoGoroutineAndAboutTheirCharge(t *testing.T) {
 			rand.Read(p.id[:])
 			p.request.Counter, p.grant = 1, f.issueGrant(fmt.Sprint("192.0.2.", index%8))
 			p.requireWaiting()
-			for len(f.batches) > 0 {
-				<-f.batches
-			}
 			if (index+1)%count == 0 {
+				f.runOnLoop(func(time.Time) {})
 				after := measureLiveBytes()
 				samples, before = append(samples, (after-before)/count), after
 			}

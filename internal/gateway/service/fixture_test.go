@@ -69,6 +69,10 @@ func (f *fixture) Send(to peer.ID, _ peer.Topic, payload []byte) {
 
 // newLaggingFixture returns a gateway that has not caught up.
 func newLaggingFixture(t *testing.T, changes ...func(*ledgertest.Options)) *fixture {
+	return newFixtureWithVerifiers(t, 2, changes...)
+}
+
+func newFixtureWithVerifiers(t *testing.T, verifierCount int, changes ...func(*ledgertest.Options)) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	logger, fileSystem := slog.New(slog.DiscardHandler), vfs.NewMem()
 	options := ledgertest.Options{Fee: testFee, Time: protocol.NewTimestamp(time.Now())}
@@ -96,7 +100,7 @@ func newLaggingFixture(t *testing.T, changes ...func(*ledgertest.Options)) *fixt
 		Receipts:       receipts,
 		Loop:           f.loop,
 		Logger:         logger,
-		Pool:           pool.Config{Network: f, Executor: f.loop, VerifierCount: 2},
+		Pool:           pool.Config{Network: f, Executor: f.loop, VerifierCount: verifierCount},
 		IsCaughtUp:     func(time.Time) bool { return f.isCaughtUp.Load() },
 		ObserveLatency: func(time.Duration) {},
 	})
@@ -140,7 +144,10 @@ func newLaggingFixture(t *testing.T, changes ...func(*ledgertest.Options)) *fixt
 }
 
 func newFixture(t *testing.T, changes ...func(*ledgertest.Options)) *fixture {
-	f := newLaggingFixture(t, changes...)
+	return newLaggingFixture(t, changes...).catchUp()
+}
+
+func (f *fixture) catchUp() *fixture {
 	f.isCaughtUp.Store(true)
 	f.commitTransactions()
 	return f
