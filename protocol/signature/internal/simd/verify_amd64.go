@@ -13,7 +13,7 @@ import (
 )
 
 // IsSupported reports whether the processor can run FindInvalid.
-var IsSupported = cpu.X86.HasAVX2
+var IsSupported = cpu.X86.HasAVX2 && cpu.X86.HasFMA
 
 // UsesIFMA selects the AVX-512 body of every kernel instead of the AVX2 body. Only tests change it.
 var UsesIFMA = cpu.X86.HasAVX512F && cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512BW

@@ -101,13 +101,11 @@ func (k avx512) multiplyElements(a, b element) element {
 // squareElement adds the partial products of weight 4, 2 and 1 by Horner's rule.
 func (k avx512) squareElement(a element) element {
 	var columns productColumns
-	isCross := func(i, j int) bool { return i < j }
-	isDiagonal := func(i, j int) bool { return i == j }
-	k.accumulateProducts(&columns, a, a, true, isCross)
+	k.accumulateProducts(&columns, a, a, true, includeCrossTerms)
 	k.doubleColumns(&columns)
-	k.accumulateProducts(&columns, a, a, false, isCross)
-	k.accumulateProducts(&columns, a, a, true, isDiagonal)
+	k.accumulateProducts(&columns, a, a, false, includeCrossTerms)
+	k.accumulateProducts(&columns, a, a, true, includeSquares)
 	k.doubleColumns(&columns)
-	k.accumulateProducts(&columns, a, a, false, isDiagonal)
+	k.accumulateProducts(&columns, a, a, false, includeSquares)
 	return k.foldColumns(&columns)
 }

@@ -49,13 +49,8 @@ var kernelDefinitions = []struct {
 	}},
 	{"addAffine", func(k *kernel) {
 		p, q := k.declarePointer("p"), k.declarePointer("q")
-		signed := k.negateLanes(addend{
-			sum:        k.loadElement(q, 0),
-			difference: k.loadElement(q, 1),
-			scaledT:    k.loadElement(q, 2),
-			twiceZ:     nil,
-		}, k.declareLaneMask("negatedLanes"))
-		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), signed))...)
+		affine := addend{sum: k.loadElement(q, 0), difference: k.loadElement(q, 1), scaledT: k.loadElement(q, 2), twiceZ: nil}
+		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), affine, k.declareLaneMask("negatedLanes")))...)
 	}},
 	{"storeAddends", func(k *kernel) {
 		lanes := k.declareLanePointers("entries")
@@ -65,9 +60,8 @@ var kernelDefinitions = []struct {
 	{"addAddends", func(k *kernel) {
 		p := k.declarePointer("p")
 		gathered := k.gatherPoint(k.declareLanePointers("entries"))
-		signed := k.negateLanes(addend{sum: gathered.sum, difference: gathered.difference, scaledT: gathered.z, twiceZ: gathered.t},
-			k.declareLaneMask("negatedLanes"))
-		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), signed))...)
+		q := addend{sum: gathered.sum, difference: gathered.difference, scaledT: gathered.z, twiceZ: gathered.t}
+		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), q, k.declareLaneMask("negatedLanes")))...)
 	}},
 	{"addToBuckets", func(k *kernel) {
 		lanes := k.declareLanePointers("buckets")
@@ -77,19 +71,18 @@ var kernelDefinitions = []struct {
 				return k.loadOperand(q.advance(limbCount*position+index).String(), maxCarriedLimb, true)
 			})
 		}
-		signed := k.negateLanes(addend{sum: broadcast(0), difference: broadcast(1), scaledT: broadcast(2), twiceZ: nil},
-			k.declareLaneMask("negatedLanes"))
-		k.scatterWords(lanes, k.concatPoint(k.addPoints(k.gatherPoint(lanes), signed)))
+		affine := addend{sum: broadcast(0), difference: broadcast(1), scaledT: broadcast(2), twiceZ: nil}
+		k.scatterWords(lanes, k.concatPoint(k.addPoints(k.gatherPoint(lanes), affine, k.declareLaneMask("negatedLanes"))))
 	}},
 	{"addBuckets", func(k *kernel) {
 		p := k.declarePointer("p")
 		q := k.convertToAddend(k.gatherPoint(k.declareLanePointers("buckets")))
-		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), q))...)
+		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), q, nil))...)
 	}},
 	{"addPoint", func(k *kernel) {
 		p := k.declarePointer("p")
 		q := k.convertToAddend(k.loadPoint(k.declarePointer("q")))
-		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), q))...)
+		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), q, nil))...)
 	}},
 	{"maskZeroX", func(k *kernel) {
 		mask, p := k.declarePointer("mask"), k.loadPoint(k.declarePointer("p"))

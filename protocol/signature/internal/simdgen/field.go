@@ -83,6 +83,17 @@ func (k *kernel) selectElement(mask *value, ifSet, ifClear element) element {
 	return mapLimbs(func(index int) *value { return k.selectBits(mask, ifSet[index], ifClear[index]) })
 }
 
+// exchangeElements returns b and a in the lanes where mask is set, and a and b elsewhere or if mask is nil.
+func (k *kernel) exchangeElements(mask *value, a, b element) (first, second element) {
+	if mask == nil {
+		return a, b
+	}
+	for index := range limbCount {
+		first, second = append(first, k.selectBits(mask, b[index], a[index])), append(second, k.selectBits(mask, a[index], b[index]))
+	}
+	return first, second
+}
+
 // carryElement moves the excess bits of all limbs at once, which suffices for a multiplication's input.
 func (k *kernel) carryElement(a element) element {
 	return mapLimbs(func(index int) *value {

@@ -38,16 +38,10 @@ func (k *kernel) convertToAddend(p point) addend {
 	}
 }
 
-// negateLanes negates q in the lanes where mask is set.
-func (k *kernel) negateLanes(q addend, mask *value) addend {
-	return addend{
-		sum: k.selectElement(mask, q.difference, q.sum), difference: k.selectElement(mask, q.sum, q.difference),
-		scaledT: k.selectElement(mask, k.negateElement(q.scaledT), q.scaledT), twiceZ: q.twiceZ,
-	}
-}
-
-// addPoints uses the complete formulas of Hisil, Wong, Carter and Dawson, so no input is a special case.
-func (k *kernel) addPoints(p point, q addend) point {
+// addPoints returns p+q, or p-q in the lanes where negatedMask, which may be nil, is set. It uses the complete formulas of
+// Hisil, Wong, Carter and Dawson, so no input is a special case. Negating q exchanges its Y+X with Y-X, and f with g.
+func (k *kernel) addPoints(p point, q addend, negatedMask *value) point {
+	q.sum, q.difference = k.exchangeElements(negatedMask, q.sum, q.difference)
 	a := k.multiplyElements(p.difference, q.difference)
 	b := k.multiplyElements(p.sum, q.sum)
 	c := k.multiplyElements(p.t, q.scaledT)
@@ -59,7 +53,8 @@ func (k *kernel) addPoints(p point, q addend) point {
 	} else {
 		d = k.multiplyElements(p.z, q.twiceZ)
 	}
-	return k.completePoint(e, k.subtractElements(d, c), k.addElements(d, c), h)
+	f, g := k.exchangeElements(negatedMask, k.subtractElements(d, c), k.addElements(d, c))
+	return k.completePoint(e, f, g, h)
 }
 
 func (k *kernel) doublePoint(p point) point {

@@ -27,6 +27,10 @@ func (k *kernel) accumulateProducts(columns *productColumns, a, b []*value, isHi
 
 func includeAll(int, int) bool { return true }
 
+func includeCrossTerms(i, j int) bool { return i < j }
+
+func includeSquares(i, j int) bool { return i == j }
+
 // sumScalarProducts takes pairs of factors, and returns the sum of their products divided by R. The result is
 // below that sum over R, plus the group order.
 func (k *kernel) sumScalarProducts(factors ...[]*value) []*value {
