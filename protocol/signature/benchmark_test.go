@@ -13,7 +13,7 @@ import (
 
 const (
 	transferBytes      = 146
-	benchmarkItemCount = 8192
+	benchmarkItemCount = 32768
 )
 
 func signItem(random *rand.ChaCha8, keyIndex uint64, messageBytes int) Item {
@@ -46,7 +46,7 @@ var workloads = []struct {
 			return rand.NewZipf(random, 1.01, 1, 74).Uint64()
 		}
 		return random.Uint64()
-	}), []int{64, 256, 2048}, false},
+	}), []int{64, 256, 1024, 2048, 4096, 8192}, false},
 	{"one_key", prepareItems(func(*rand.Rand) uint64 { return 0 }), []int{64, 256, 2048}, false},
 	{"one_invalid", prepareItems((*rand.Rand).Uint64), []int{17, 256, 2048}, true},
 }

@@ -22,9 +22,11 @@ type affinePoint struct {
 	validMask   vector     // Zero in the lanes that were not decoded.
 }
 
-// entry is a single point in three cache lines. As a bucket it has the four coordinates of a point, and as an
-// addend it has Y+X, Y-X, 2dT and 2Z.
+// entry is a single point in three cache lines: Y+X, Y-X, 2dT and 2Z.
 type entry [24]uint64
+
+// affineEntry is the coordinates of one lane of an affinePoint, in two cache lines.
+type affineEntry [16]uint64
 
 // scalarGroup holds the inputs and outputs of weighScalars.
 type scalarGroup struct {
@@ -81,13 +83,11 @@ func storeAddends(entries *[laneCount]*entry, p *point)
 //go:noescape
 func addAddends(p *point, entries *[laneCount]*entry, negatedLanes uint64)
 
-// addToBuckets adds one lane of an affinePoint, given by its first limb, to eight distinct buckets.
-//
 //go:noescape
-func addToBuckets(buckets *[laneCount]*entry, firstLimb *uint64, negatedLanes uint64)
+func storeAffineEntries(entries *[laneCount]*affineEntry, q *affinePoint)
 
 //go:noescape
-func addBuckets(p *point, buckets *[laneCount]*entry)
+func addAffineEntries(result, p *point, entries *[laneCount]*affineEntry, negatedLanes uint64)
 
 //go:noescape
 func addPoint(p, q *point)

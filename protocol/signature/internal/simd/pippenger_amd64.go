@@ -2,10 +2,12 @@
 
 package simd
 
+import "math/bits"
+
 const (
 	minPippengerItems = 64
 	// maxPippengerItems holds the largest check of a validator. Splitting one in two costs a tenth more per signature.
-	maxPippengerItems = 4096
+	maxPippengerItems = 8192
 	wordBits          = 256 / laneCount // Of each scalar, per lane.
 	// minCoefficientBits is the number of random bits in each lane's word of a coefficient.
 	minCoefficientBits = 128 / laneCount
@@ -13,17 +15,21 @@ const (
 
 // windowPlan splits a 32-bit word into windows, lowest first. Each window is one pass over the points.
 type windowPlan struct {
-	widths      []uint
-	noncePasses int // The passes in which a coefficient has a digit.
-	bias        uint32
-	nonceMask   uint32
+	widths []uint
+	bias   uint32
+	// nonceMask selects the random windows in two adjacent words of a coefficient. Its digits in the others are zero.
+	nonceMask        uint64
+	nonceWindowCount int // In nonceMask.
 }
 
 func newWindowPlan(widths ...uint) *windowPlan {
 	plan, shift := &windowPlan{widths: widths}, uint(0)
 	for _, width := range widths {
-		if shift < minCoefficientBits {
-			plan.noncePasses, plan.nonceMask = plan.noncePasses+1, 1<<(shift+width)-1
+		for word := range uint(2) {
+			if bits.OnesCount64(plan.nonceMask) < 2*minCoefficientBits {
+				plan.nonceMask |= (1<<width - 1) << (wordBits*word + shift)
+				plan.nonceWindowCount++
+			}
 		}
 		shift += width
 		plan.bias |= 1 << (shift - 1)
@@ -32,17 +38,17 @@ func newWindowPlan(widths ...uint) *windowPlan {
 }
 
 var windowPlans = []*windowPlan{
-	newWindowPlan(8, 8, 8, 8), newWindowPlan(8, 8, 6, 5, 5), newWindowPlan(7, 7, 6, 6, 6),
+	newWindowPlan(11, 11, 10), newWindowPlan(8, 8, 8, 8), newWindowPlan(7, 7, 6, 6, 6),
 	newWindowPlan(6, 5, 5, 6, 5, 5), newWindowPlan(6, 5, 5, 4, 4, 4, 4),
 }
 
-// choosePlan returns the plan with the fewest multiplications: 7 per point and pass, and 18 per bucket.
+// choosePlan returns the plan with the lowest cost, in multiplications: 7 per point and window, and 12 per bucket.
 func choosePlan(nonceCount, keyCount int) (best *windowPlan) {
 	bestCost := 0
 	for _, plan := range windowPlans {
-		cost := 7 * (nonceCount*plan.noncePasses + keyCount*len(plan.widths))
+		cost := 7 * (nonceCount*plan.nonceWindowCount/2 + keyCount*len(plan.widths))
 		for _, width := range plan.widths {
-			cost += 18 << (width - 1)
+			cost += 12 << (width - 1)
 		}
 		if best == nil || cost < bestCost {
 			best, bestCost = plan, cost
@@ -66,19 +72,16 @@ func (v *verifier) checkSum(items []Item) bool {
 // weighItems draws the coefficients and sets v.recoded. It reports whether every s is canonical.
 func (v *verifier) weighItems(items []Item, keyCount int, plan *windowPlan) bool {
 	v.keySums = append(v.keySums[:0], make([]scalar, keyCount)...)
-	nonceBias := repeatWord(plan.bias & plan.nonceMask)
-	mask := repeatWord(plan.nonceMask).w0
+	bias := repeatWord(plan.bias)
 	for first := 0; first < len(items); first += laneCount {
 		groupItems := items[first:min(len(items), first+laneCount)]
 		for lane := range groupItems {
-			windows := scalar{
-				w0: v.random.Uint64() & mask,
-				w1: v.random.Uint64() & mask,
-				w2: v.random.Uint64() & mask,
-				w3: v.random.Uint64() & mask,
-			}
+			// Exchanging the words in every second item gives all lanes equally many digits.
+			mask := bits.RotateLeft64(plan.nonceMask, wordBits*lane)
+			drawWords := func() uint64 { return v.random.Uint64()&mask | bias.w0&^mask }
+			windows := scalar{w0: drawWords(), w1: drawWords(), w2: drawWords(), w3: drawWords()}
 			v.recoded[first+lane].setSum(windows, scalar{})
-			v.scalars.coefficient.setLane(lane, buildCoefficient(windows, nonceBias))
+			v.scalars.coefficient.setLane(lane, buildCoefficient(windows, bias))
 		}
 		if v.weighGroup(groupItems) != 0 {
 			return false
@@ -89,38 +92,25 @@ func (v *verifier) weighItems(items []Item, keyCount int, plan *windowPlan) bool
 		}
 	}
 	for index, sum := range v.keySums {
-		v.recoded[len(items)+index].setSum(sum, repeatWord(plan.bias))
+		v.recoded[len(items)+index].setSum(sum, bias)
 	}
 	return true
 }
 
-var identityBucket = entry{0: 1, 5: 1, 10: 1}
-
 // sumWords sets lane j of v.sum to the sum of the points times word j of their scalars.
 func (v *verifier) sumWords(plan *windowPlan, nonceCount int) {
+	pointCount := nonceCount + len(v.keySums)
+	v.buckets.setPoints(v.points[:divideUp(pointCount, laneCount)])
 	v.sum = identityPoint
 	for pass, shift := len(plan.widths)-1, uint(wordBits); pass >= 0; pass-- {
 		width := plan.widths[pass]
 		shift -= width
-		bucketCount := 1 << (width - 1)
-		// Bucket 0 receives the points whose digit is zero, and is never read.
-		buckets := v.entries[:laneCount*(bucketCount+1)]
-		buckets[0] = identityBucket
-		for filledCount := 1; filledCount < len(buckets); filledCount *= 2 {
-			copy(buckets[filledCount:], buckets[:filledCount])
-		}
 		firstPoint := nonceCount
-		if pass < plan.noncePasses {
+		if 2*pass < plan.nonceWindowCount {
 			firstPoint = 0
 		}
-		v.fillBuckets(firstPoint, nonceCount+len(v.keySums), shift, &digitTablesByWidth[width])
 		doubleRepeatedly(&v.sum, int(width))
-		v.partial = identityPoint
-		for magnitude := bucketCount; magnitude > 0; magnitude-- {
-			row := v.listLaneEntries(magnitude)
-			addBuckets(&v.partial, &row)
-			addPoint(&v.sum, &v.partial)
-		}
+		v.buckets.addWindow(&v.sum, v.recoded[:pointCount], firstPoint, shift, width)
 	}
 }
 
@@ -129,23 +119,6 @@ func (w *workspace) listLaneEntries(row int) (entries [laneCount]*entry) {
 		entries[lane] = &w.entries[laneCount*row+lane]
 	}
 	return entries
-}
-
-func (v *verifier) fillBuckets(firstPoint, endPoint int, shift uint, digits *digitTable) {
-	entries := &v.entries
-	var buckets [laneCount]*entry
-	selectBucket := func(words *recodedScalar, lane int) (negatedLane uint64) {
-		next := digits[uint8(words[lane]>>(shift%wordBits))]
-		buckets[lane] = &entries[laneCount*int(next.magnitude)+lane]
-		return uint64(next.signBit) << lane
-	}
-	for index := uint(firstPoint); index < uint(endPoint); index++ {
-		words := &v.recoded[index]
-		// A loop over the lanes would take twice the instructions.
-		negatedLanes := selectBucket(words, 0) | selectBucket(words, 1) | selectBucket(words, 2) | selectBucket(words, 3) |
-			selectBucket(words, 4) | selectBucket(words, 5) | selectBucket(words, 6) | selectBucket(words, 7)
-		addToBuckets(&buckets, &v.points[index/laneCount].coordinates[0][0][index%laneCount], negatedLanes)
-	}
 }
 
 // combineLanes sets every lane of w.sum to the sum over j of lane j times 2^(32j).

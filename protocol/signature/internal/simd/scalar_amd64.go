@@ -77,7 +77,7 @@ func (s scalar) addModular(other scalar) scalar {
 	return s
 }
 
-// buildCoefficient returns a value below 2^254 that is congruent to positive minus negative, both below 2^252.
+// buildCoefficient returns a value below 2^254 that is congruent to positive minus negative, which differ by less than 2^252.
 func buildCoefficient(positive, negative scalar) scalar {
 	coefficient, _ := groupOrder.add(positive).subtract(negative)
 	return coefficient

@@ -72,7 +72,7 @@ func TestEveryWindowPlanAcceptsValidAndRefusesInvalidSums(t *testing.T) {
 		for _, items := range [][]Item{signItems(101, 101), signItems(maxPippengerItems, 3)} {
 			for _, plan := range plans {
 				windowPlans = []*windowPlan{plan}
-				require.GreaterOrEqual(t, plan.nonceMask, uint32(1<<minCoefficientBits-1))
+				require.GreaterOrEqual(t, laneCount/2*bits.OnesCount64(plan.nonceMask), 128)
 				require.True(t, v.checkSum(items))
 				items[len(items)-1].Message[0] ^= 1
 				require.False(t, v.checkSum(items))

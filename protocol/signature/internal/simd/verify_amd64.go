@@ -29,8 +29,8 @@ type Item = struct {
 const (
 	// A failed checkSum locates nothing, so it is not tried while invalid signatures keep arriving.
 	sumsSkippedAfterFailure = 4
-	maxPointVectors         = 2*maxPippengerItems/laneCount + 1                          // R and the key of each item, and the base point.
-	maxEntries              = max(maxStrausGroups*laneCount*keyTableSize, laneCount*256) // A row of buckets for each uint8.
+	maxPointVectors         = 2*maxPippengerItems/laneCount + 1 // R and the key of each item, and the base point.
+	maxPoints               = laneCount * maxPointVectors
 )
 
 // workspace has no pointers and only fields of whole cache lines, so the allocator aligns every vector.
@@ -41,7 +41,8 @@ type workspace struct {
 	encodings    [maxPointVectors]wordVectors
 	roots        [maxPointVectors]wordVectors // The x or -x of each encoding.
 	points       [maxPointVectors]affinePoint
-	entries      [maxEntries]entry
+	entries      [maxStrausGroups * laneCount * keyTableSize]entry
+	buckets      bucketWorkspace
 }
 
 // verifier holds the memory of one call of FindInvalid.
@@ -51,8 +52,8 @@ type verifier struct {
 	hashInputs [laneCount][]byte
 
 	keySums  []scalar
-	recoded  [laneCount * maxPointVectors]recodedScalar // The scalars of the points.
-	keySlots [4 * maxPippengerItems]uint16              // A hash table with linear probing.
+	recoded  [maxPoints]recodedScalar      // The scalars of the points.
+	keySlots [4 * maxPippengerItems]uint16 // A hash table with linear probing.
 	keySeed  maphash.Seed
 	itemKeys []int
 	// remainingSkipCount is the number of upcoming batches that go straight to checkLanes.

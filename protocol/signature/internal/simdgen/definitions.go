@@ -49,7 +49,7 @@ var kernelDefinitions = []struct {
 	}},
 	{"addAffine", func(k *kernel) {
 		p, q := k.declarePointer("p"), k.declarePointer("q")
-		affine := addend{sum: k.loadElement(q, 0), difference: k.loadElement(q, 1), scaledT: k.loadElement(q, 2), twiceZ: nil}
+		affine := splitAffinePoint(k.loadVectors(q, 3*limbCount, maxCarriedLimb))
 		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), affine, k.declareLaneMask("negatedLanes")))...)
 	}},
 	{"storeAddends", func(k *kernel) {
@@ -63,21 +63,14 @@ var kernelDefinitions = []struct {
 		q := addend{sum: gathered.sum, difference: gathered.difference, scaledT: gathered.z, twiceZ: gathered.t}
 		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), q, k.declareLaneMask("negatedLanes")))...)
 	}},
-	{"addToBuckets", func(k *kernel) {
-		lanes := k.declareLanePointers("buckets")
-		q := k.declareBroadcastPointer("firstLimb")
-		broadcast := func(position int) element {
-			return mapLimbs(func(index int) *value {
-				return k.loadOperand(q.advance(limbCount*position+index).String(), maxCarriedLimb, true)
-			})
-		}
-		affine := addend{sum: broadcast(0), difference: broadcast(1), scaledT: broadcast(2), twiceZ: nil}
-		k.scatterWords(lanes, k.concatPoint(k.addPoints(k.gatherPoint(lanes), affine, k.declareLaneMask("negatedLanes"))))
+	{"storeAffineEntries", func(k *kernel) {
+		lanes := k.declareLanePointers("entries")
+		k.scatterWords(lanes, k.loadVectors(k.declarePointer("q"), 3*limbCount, maxCarriedLimb))
 	}},
-	{"addBuckets", func(k *kernel) {
-		p := k.declarePointer("p")
-		q := k.convertToAddend(k.gatherPoint(k.declareLanePointers("buckets")))
-		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), q, nil))...)
+	{"addAffineEntries", func(k *kernel) {
+		result, p := k.declarePointer("result"), k.declarePointer("p")
+		q := splitAffinePoint(k.gatherWords(k.declareLanePointers("entries"), 3*limbCount, maxCarriedLimb))
+		k.storeVectors(result, k.concatPoint(k.addPoints(k.loadPoint(p), q, k.declareLaneMask("negatedLanes")))...)
 	}},
 	{"addPoint", func(k *kernel) {
 		p := k.declarePointer("p")

@@ -104,11 +104,6 @@ func (k *kernel) loadPointer(operand string) pointer {
 	return pointer{register: register}
 }
 
-// declareBroadcastPointer declares an argument that points to words which all lanes share.
-func (k *kernel) declareBroadcastPointer(name string) pointer {
-	return k.loadPointer(k.declareArgument(name))
-}
-
 // declarePointer declares an argument that points to vectors.
 func (k *kernel) declarePointer(name string) pointer {
 	operand := k.declareArgument(name)

@@ -17,6 +17,10 @@ func splitPoint(limbs []*value) point {
 	}
 }
 
+func splitAffinePoint(limbs []*value) addend {
+	return addend{sum: limbs[:limbCount], difference: limbs[limbCount : 2*limbCount], scaledT: limbs[2*limbCount:], twiceZ: nil}
+}
+
 func (k *kernel) loadPoint(source pointer) point {
 	return splitPoint(k.loadVectors(source, 4*limbCount, maxCarriedLimb))
 }
