@@ -86,8 +86,10 @@ func addAddends(p *point, entries *[laneCount]*entry, negatedLanes uint64)
 //go:noescape
 func storeAffineEntries(entries *[laneCount]*affineEntry, q *affinePoint)
 
+// addTerms adds one term per lane to p, and prefetches the points of nextTerms. Terms index the array that starts at firstPoint.
+//
 //go:noescape
-func addAffineEntries(result, p *point, entries *[laneCount]*affineEntry, negatedLanes uint64)
+func addTerms(p *point, firstPoint *affineEntry, terms, nextTerms *vector)
 
 //go:noescape
 func addPoint(p, q *point)

@@ -110,7 +110,8 @@ func (v *verifier) sumWords(plan *windowPlan, nonceCount int) {
 			firstPoint = 0
 		}
 		doubleRepeatedly(&v.sum, int(width))
-		v.buckets.addWindow(&v.sum, v.recoded[:pointCount], firstPoint, shift, width)
+		v.buckets.fillBuckets(v.recoded[:pointCount], firstPoint, shift, width)
+		v.buckets.addBuckets(&v.sum, 1<<(width-1))
 	}
 }
 

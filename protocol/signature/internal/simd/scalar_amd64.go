@@ -98,20 +98,34 @@ func (r *recodedScalar) setSum(s, bias scalar) {
 
 // digit is the signed value of a window.
 type digit struct {
-	magnitude uint8
-	signBit   uint8 // 1 if it is negative.
+	magnitude uint16
+	signBit   uint16 // 1 if it is negative.
 }
 
-// digitTable maps eight bits of a recodedScalar to the digit of the window in their low bits.
-type digitTable [256]digit
+const (
+	maxWindowBits = 11
+	maxMagnitude  = 1 << (maxWindowBits - 1)
+)
 
-var digitTablesByWidth = func() (tables [9]digitTable) {
+// digitTable maps a window of a recodedScalar to its digit.
+type digitTable struct {
+	digits     [1 << maxWindowBits]digit
+	windowMask uint32
+}
+
+// getDigit returns the digit of the window at shift, modulo 32, in word.
+func (t *digitTable) getDigit(word uint32, shift uint) digit {
+	return t.digits[word>>(shift%wordBits)&t.windowMask%uint32(len(t.digits))]
+}
+
+var digitTablesByWidth = func() (tables [maxWindowBits + 1]digitTable) {
 	for width := 1; width < len(tables); width++ {
-		for window := range tables[width] {
-			if signed := window%(1<<width) - 1<<(width-1); signed < 0 {
-				tables[width][window] = digit{uint8(-signed), 1}
+		tables[width].windowMask = 1<<width - 1
+		for window := range 1 << width {
+			if signed := window - 1<<(width-1); signed < 0 {
+				tables[width].digits[window] = digit{uint16(-signed), 1}
 			} else {
-				tables[width][window] = digit{uint8(signed), 0}
+				tables[width].digits[window] = digit{uint16(signed), 0}
 			}
 		}
 	}

@@ -174,7 +174,7 @@ func (v *verifier) addDigits(group, position, width int, tables []entry, laneStr
 	scalars := (*[laneCount]recodedScalar)(v.recoded[laneCount*group:])
 	digits := &digitTablesByWidth[width]
 	for lane := laneCount - 1; lane >= 0; lane-- {
-		next := digits[uint8(scalars[lane][uint8(position)/wordBits]>>(uint8(position)%wordBits))]
+		next := digits.getDigit(scalars[lane][uint8(position)/wordBits], uint(position))
 		entries[lane] = &tables[lane*laneStride+int(next.magnitude)]
 		negatedLanes = 2*negatedLanes + uint64(next.signBit)
 	}

@@ -67,10 +67,13 @@ var kernelDefinitions = []struct {
 		lanes := k.declareLanePointers("entries")
 		k.scatterWords(lanes, k.loadVectors(k.declarePointer("q"), 3*limbCount, maxCarriedLimb))
 	}},
-	{"addAffineEntries", func(k *kernel) {
-		result, p := k.declarePointer("result"), k.declarePointer("p")
-		q := splitAffinePoint(k.gatherWords(k.declareLanePointers("entries"), 3*limbCount, maxCarriedLimb))
-		k.storeVectors(result, k.concatPoint(k.addPoints(k.loadPoint(p), q, k.declareLaneMask("negatedLanes")))...)
+	{"addTerms", func(k *kernel) {
+		p, table := k.declarePointer("p"), k.loadPointer(k.declareArgument("firstPoint"))
+		terms, nextTerms := k.declarePointer("terms"), k.declarePointer("nextTerms")
+		k.prefetchTerms(table, nextTerms)
+		q := splitAffinePoint(k.gatherWords(k.locateTerms(table, terms), 3*limbCount, maxCarriedLimb))
+		negatedMask := k.spreadSignBit(k.shiftLeft(k.loadVectors(terms, 1, unbounded)[0], 63))
+		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), q, negatedMask))...)
 	}},
 	{"addPoint", func(k *kernel) {
 		p := k.declarePointer("p")

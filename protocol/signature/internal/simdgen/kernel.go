@@ -16,7 +16,7 @@ const (
 
 // General-purpose registers by use.
 var (
-	argumentRegisters = []string{"AX", "BX", "CX"}
+	argumentRegisters = []string{"AX", "BX", "CX", "R14"}
 	laneRegisters     = [laneCount]string{"SI", "DI", "R8", "R9", "R10", "R11", "R12", "R13"}
 )
 
@@ -119,6 +119,24 @@ func (k *kernel) declareLanePointers(name string) (lanes []pointer) {
 		lanes = append(lanes, pointer{register: register})
 	}
 	return lanes
+}
+
+// locateTerms returns the address in table of each lane of the vector at terms. A term is twice the index of an entry of
+// two cache lines, plus a sign bit. It overwrites the lane registers.
+func (k *kernel) locateTerms(table, terms pointer) (lanes []pointer) {
+	for lane, register := range laneRegisters[:k.registerLanes] {
+		k.prologue = append(k.prologue, fmt.Sprintf("MOVQ %s, %s", terms.advanceBytes(wordBytes*lane), register),
+			"ANDQ $-2, "+register, "SHLQ $6, "+register, fmt.Sprintf("ADDQ %s, %s", table.register, register))
+		lanes = append(lanes, pointer{register: register})
+	}
+	return lanes
+}
+
+// prefetchTerms must precede every other use of the lane registers.
+func (k *kernel) prefetchTerms(table, terms pointer) {
+	for _, lane := range k.locateTerms(table, terms) {
+		k.prologue = append(k.prologue, "PREFETCHT0 "+lane.String(), "PREFETCHT0 "+lane.advance(1).String())
+	}
 }
 
 // declareLaneMask declares an integer argument, and returns a vector with all bits set in the lanes whose bit is set.
