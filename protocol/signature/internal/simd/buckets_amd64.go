@@ -21,27 +21,17 @@ const (
 // the running sums at the ends of the buckets m to 1, so the total of those sums contains it m times.
 type bucketWorkspace struct {
 	points       [maxPoints + laneCount]affineEntry
+	terms        [2]vector
 	runningSum   point
 	bucketSums   [maxMagnitude + 2]point // By magnitude: the running sums at the ends of the buckets.
 	firstTerms   [2 * maxMagnitude][laneCount]term
-	nextTerms    [maxPoints + laneCount][laneCount]term // By point.
+	links        [maxPoints + laneCount][laneCount]term // By point.
 	endedBuckets [laneCount * (maxMagnitude + 16)]bucketID
+	magnitudes   [4 * laneCount]uint16
 }
 
 // bucketID names one bucket.
 type bucketID struct{ magnitude, lane uint16 }
-
-// bucketCursor holds the next term of each lane, and the magnitude of its bucket.
-type bucketCursor struct {
-	terms      [laneCount]term
-	magnitudes [laneCount]uint16
-}
-
-// termSelection is one term per lane.
-type termSelection struct {
-	terms      vector
-	endedLanes uint64 // Those whose term is the last of its bucket.
-}
 
 func (b *bucketWorkspace) setPoints(points []affinePoint) {
 	for index := range points {
@@ -61,11 +51,11 @@ func (b *bucketWorkspace) fillBuckets(scalars []recodedScalar, firstPoint int, s
 	}
 	digits := &digitTablesByWidth[width]
 	for index := firstPoint; index < len(scalars); index++ {
-		words, nextTerms, positiveTerm := &scalars[index], &b.nextTerms[index], term(2*index)
+		words, links, positiveTerm := &scalars[index], &b.links[index], term(2*index)
 		linkTerm := func(lane int) {
 			next := digits.getDigit(words[lane], shift)
 			firstTerm := &b.firstTerms[next.magnitude%uint16(len(b.firstTerms))][lane]
-			nextTerms[lane], *firstTerm = *firstTerm, positiveTerm+term(next.signBit)
+			links[lane], *firstTerm = *firstTerm, positiveTerm+term(next.signBit)
 		}
 		// A loop over the lanes would take twice the instructions.
 		linkTerm(0)
@@ -78,26 +68,24 @@ func (b *bucketWorkspace) fillBuckets(scalars []recodedScalar, firstPoint int, s
 		linkTerm(7)
 	}
 	padding := [laneCount]term{paddingTerm, paddingTerm, paddingTerm, paddingTerm, paddingTerm, paddingTerm, paddingTerm, paddingTerm}
-	b.firstTerms[0], b.nextTerms[paddingTerm/2] = padding, padding // This drops the terms whose digit is zero.
+	b.firstTerms[0], b.links[paddingTerm/2] = padding, padding // This drops the terms whose digit is zero.
 }
 
 // addBuckets adds to each lane of sum the terms of its buckets 1 to bucketCount, times their magnitudes.
 func (b *bucketWorkspace) addBuckets(sum *point, bucketCount int) {
-	var cursor bucketCursor
-	for lane := range laneCount {
-		cursor.magnitudes[lane] = uint16(bucketCount + 1)
+	terms, nextTerms := &b.terms[0], &b.terms[1]
+	*terms = fillVector(uint64(endOfBucket))
+	for lane := range b.magnitudes {
+		b.magnitudes[lane] = uint16(bucketCount + 1)
 	}
 	b.runningSum = identityPoint
-	remainingCount := laneCount * (bucketCount + 1)
-	remainingCount -= b.storeBucketSums(b.enterBuckets(&cursor, 1<<laneCount-1))
-	// Each step selects the terms of the next one, so that their points are in the cache by then.
-	var selections [2]termSelection
-	b.selectTerms(&selections[0], &cursor)
-	for step := uint(0); remainingCount > 0; step++ {
-		current, next := &selections[step%2], &selections[(step+1)%2]
-		endedBuckets := b.enterBuckets(&cursor, current.endedLanes)
-		b.selectTerms(next, &cursor)
-		addTerms(&b.runningSum, &b.points[0], &current.terms, &next.terms)
+	remainingCount := laneCount*(bucketCount+1) - b.storeBucketSums(b.enterBuckets(terms))
+	for lane, first := range terms {
+		nextTerms[lane] = uint64(b.links[first/2][lane])
+	}
+	for ; remainingCount > 0; terms, nextTerms = nextTerms, terms {
+		endedBuckets := b.enterBuckets(nextTerms)
+		addTerms(&b.runningSum, &b.points[0], terms, nextTerms, &b.links[0])
 		remainingCount -= b.storeBucketSums(endedBuckets)
 	}
 	for magnitude := 1; magnitude <= bucketCount; magnitude++ {
@@ -105,41 +93,23 @@ func (b *bucketWorkspace) addBuckets(sum *point, bucketCount int) {
 	}
 }
 
-// selectTerms sets selection to the terms of cursor, none of which may be endOfBucket, and advances cursor.
-func (b *bucketWorkspace) selectTerms(selection *termSelection, cursor *bucketCursor) {
-	var endedLanes uint64
-	selectTerm := func(lane int) {
-		selected := uint64(cursor.terms[lane])
-		next := b.nextTerms[selected/2][lane]
-		selection.terms[lane], cursor.terms[lane] = selected, next
-		endedLanes = 2*endedLanes + (uint64(next)+1)>>16
-	}
-	selectTerm(7)
-	selectTerm(6)
-	selectTerm(5)
-	selectTerm(4)
-	selectTerm(3)
-	selectTerm(2)
-	selectTerm(1)
-	selectTerm(0)
-	selection.endedLanes = endedLanes
-}
-
-// enterBuckets moves endedLanes of cursor to their next buckets that are not empty, and returns the buckets that they leave.
-func (b *bucketWorkspace) enterBuckets(cursor *bucketCursor, endedLanes uint64) []bucketID {
+// enterBuckets replaces each endOfBucket in terms by the first term of the lane's following buckets, and returns the buckets that end.
+func (b *bucketWorkspace) enterBuckets(terms *vector) []bucketID {
+	maskEnd := func(lane int) uint64 { return (terms[lane] + 1) >> 16 << lane }
+	endedLanes := maskEnd(0) | maskEnd(1) | maskEnd(2) | maskEnd(3) | maskEnd(4) | maskEnd(5) | maskEnd(6) | maskEnd(7)
 	count := 0
 	for ; endedLanes != 0; count++ {
-		lane := bits.TrailingZeros64(endedLanes) % laneCount
-		b.endedBuckets[count] = bucketID{cursor.magnitudes[lane], uint16(lane)}
-		cursor.magnitudes[lane]--
-		if cursor.terms[lane] = b.firstTerms[cursor.magnitudes[lane]][lane]; cursor.terms[lane] != endOfBucket {
+		lane := uint(bits.TrailingZeros64(endedLanes)) % laneCount
+		b.endedBuckets[count] = bucketID{b.magnitudes[lane], uint16(lane)}
+		b.magnitudes[lane]--
+		if terms[lane] = uint64(b.firstTerms[b.magnitudes[lane]][lane]); terms[lane] != uint64(endOfBucket) {
 			endedLanes &= endedLanes - 1
 		}
 	}
 	return b.endedBuckets[:count]
 }
 
-func (b *bucketWorkspace) storeBucketSums(endedBuckets []bucketID) int {
+func (b *bucketWorkspace) storeBucketSums(endedBuckets []bucketID) (count int) {
 	for _, bucket := range endedBuckets {
 		copyLane(&b.bucketSums[bucket.magnitude], &b.runningSum, bucket.lane)
 	}

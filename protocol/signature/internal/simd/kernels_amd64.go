@@ -89,7 +89,7 @@ func storeAffineEntries(entries *[laneCount]*affineEntry, q *affinePoint)
 // addTerms adds one term per lane to p, and prefetches the points of nextTerms. Terms index the array that starts at firstPoint.
 //
 //go:noescape
-func addTerms(p *point, firstPoint *affineEntry, terms, nextTerms *vector)
+func addTerms(p *point, firstPoint *affineEntry, terms, nextTerms *vector, firstLinks *[laneCount]term)
 
 //go:noescape
 func addPoint(p, q *point)

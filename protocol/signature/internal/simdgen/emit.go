@@ -43,7 +43,7 @@ func (k *kernel) emitBody() (lines []string, frameBytes int) {
 		lines = append(lines, fmt.Sprintf("LEAQ %d(SP), %s", alignment-1, spillRegister),
 			fmt.Sprintf("ANDQ $%d, %s", -alignment, spillRegister))
 	}
-	body := slices.Concat(k.prologue, a.lines)
+	body := slices.Concat(k.prologue, k.interleaveLines(a.lines))
 	if partCount := laneCount / k.registerLanes; partCount > 1 {
 		label := k.name + "Part"
 		body = slices.Concat(

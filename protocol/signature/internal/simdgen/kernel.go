@@ -16,7 +16,7 @@ const (
 
 // General-purpose registers by use.
 var (
-	argumentRegisters = []string{"AX", "BX", "CX", "R14"}
+	argumentRegisters = []string{"AX", "BX", "CX", "R14", "R15"}
 	laneRegisters     = [laneCount]string{"SI", "DI", "R8", "R9", "R10", "R11", "R12", "R13"}
 )
 
@@ -55,15 +55,17 @@ type instruction struct {
 type kernel struct {
 	instructionSet
 	*target
-	functionName  string
-	constants     *[]uint64 // Shared by all kernels of the target.
-	loads         map[string]*value
-	outputs       map[operation]*value
-	prologue      []string
-	advancement   []string // Moves the arguments to the next part of the lanes.
-	argumentCount int
-	pointerCount  int
-	instructions  []*instruction
+	functionName         string
+	constants            *[]uint64 // Shared by all kernels of the target.
+	loads                map[string]*value
+	outputs              map[operation]*value
+	prologue             []string
+	interleaved          []string // Scalar instructions that run among the last vector instructions.
+	interleavedRegisters []string // The interleaved instructions overwrite them, or the memory that they point to.
+	advancement          []string // Moves the arguments to the next part of the lanes.
+	argumentCount        int
+	pointerCount         int
+	instructions         []*instruction
 }
 
 func newKernel(functionName string, target *target, constants *[]uint64) *kernel {
@@ -105,9 +107,12 @@ func (k *kernel) loadPointer(operand string) pointer {
 }
 
 // declarePointer declares an argument that points to vectors.
-func (k *kernel) declarePointer(name string) pointer {
+func (k *kernel) declarePointer(name string) pointer { return k.declareArrayPointer(name, wordBytes) }
+
+// declareArrayPointer declares an argument that points to arrays of laneBytes per lane.
+func (k *kernel) declareArrayPointer(name string, laneBytes int) pointer {
 	operand := k.declareArgument(name)
-	k.advancement = append(k.advancement, fmt.Sprintf("ADDQ $%d, %s", k.getRegisterBytes(), operand))
+	k.advancement = append(k.advancement, fmt.Sprintf("ADDQ $%d, %s", laneBytes*k.registerLanes, operand))
 	return k.loadPointer(operand)
 }
 
@@ -119,24 +124,6 @@ func (k *kernel) declareLanePointers(name string) (lanes []pointer) {
 		lanes = append(lanes, pointer{register: register})
 	}
 	return lanes
-}
-
-// locateTerms returns the address in table of each lane of the vector at terms. A term is twice the index of an entry of
-// two cache lines, plus a sign bit. It overwrites the lane registers.
-func (k *kernel) locateTerms(table, terms pointer) (lanes []pointer) {
-	for lane, register := range laneRegisters[:k.registerLanes] {
-		k.prologue = append(k.prologue, fmt.Sprintf("MOVQ %s, %s", terms.advanceBytes(wordBytes*lane), register),
-			"ANDQ $-2, "+register, "SHLQ $6, "+register, fmt.Sprintf("ADDQ %s, %s", table.register, register))
-		lanes = append(lanes, pointer{register: register})
-	}
-	return lanes
-}
-
-// prefetchTerms must precede every other use of the lane registers.
-func (k *kernel) prefetchTerms(table, terms pointer) {
-	for _, lane := range k.locateTerms(table, terms) {
-		k.prologue = append(k.prologue, "PREFETCHT0 "+lane.String(), "PREFETCHT0 "+lane.advance(1).String())
-	}
 }
 
 // declareLaneMask declares an integer argument, and returns a vector with all bits set in the lanes whose bit is set.
