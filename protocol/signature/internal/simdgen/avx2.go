@@ -1,19 +1,17 @@
 package main
 
-import "math"
-
 // avx2 implements instructionSet with AVX2 and FMA. Its integer multiplier takes factors of 32 bits.
 type avx2 struct{ *kernel }
 
 var avx2Target = target{
-	name: "avx2", registerPrefix: "Y", registerCount: 16, registerLanes: 4, usesMemoryOperands: true,
+	name: "avx2", registerPrefix: "Y", registerCount: 16, registerLanes: 4, usesMemoryOperands: true, scalarLimbBits: halfBits,
 	mnemonics: map[string]string{
 		"VPANDQ": "VPAND", "VPORQ": "VPOR", "VPXORQ": "VPXOR", "VMOVDQU64": "VMOVDQU", "VMOVDQA64": "VMOVDQA",
 	},
 	newInstructionSet: func(k *kernel) instructionSet { return avx2{k} },
 }
 
-// halfBits is the position at which a limb is split into two factors.
+// halfBits is the size of the factors of multiplyAdd.
 const halfBits = factorBits / 2
 
 func (k avx2) and(a, b *value) *value { return k.apply("VPANDQ", noImmediate, unbounded, a, b) }
@@ -45,31 +43,12 @@ func (k avx2) transpose(rows []*value) (columns []*value) {
 	return columns
 }
 
-func (k avx2) multiply(a, b *value) *value {
-	k.requireBound(a, math.MaxUint32)
-	k.requireBound(b, math.MaxUint32)
-	return k.apply("VPMULUDQ", noImmediate, a.bound*b.bound, a, b)
-}
-
-// splitLimb returns the low 26 bits of limb, and the remaining ones.
-func (k avx2) splitLimb(limb *value) (low, high *value) {
-	k.requireBound(limb, maxFactor)
-	if limb.isConstant {
-		return k.loadConstant(limb.bound & (1<<halfBits - 1)), k.loadConstant(limb.bound >> halfBits)
-	}
-	return k.keepLowBits(limb, halfBits), k.shiftRight(limb, halfBits)
-}
-
+// multiplyAdd takes factors whose product has no high half.
 func (k avx2) multiplyAdd(sum, a, b *value, isHigh bool) *value {
-	if !isHigh && max(a.bound, b.bound) < 1<<halfBits {
-		return k.add(sum, k.multiply(a, b))
+	k.requireBound(a, 1<<halfBits-1)
+	k.requireBound(b, 1<<halfBits-1)
+	if isHigh {
+		return sum
 	}
-	aLow, aHigh := k.splitLimb(a)
-	bLow, bHigh := k.splitLimb(b)
-	middle := k.add(k.multiply(aLow, bHigh), k.multiply(aHigh, bLow))
-	low := k.add(k.multiply(aLow, bLow), k.shiftLeft(k.keepLowBits(middle, halfBits), halfBits))
-	if !isHigh {
-		return k.add(sum, k.keepLowBits(low, factorBits))
-	}
-	return k.add(sum, k.add(k.add(k.multiply(aHigh, bHigh), k.shiftRight(middle, halfBits)), k.shiftRight(low, factorBits)))
+	return k.add(sum, k.apply("VPMULUDQ", noImmediate, a.bound*b.bound, a, b))
 }

@@ -6,7 +6,7 @@ import "math/bits"
 type avx512 struct{ *kernel }
 
 var avx512Target = target{
-	name: "avx512", registerPrefix: "Z", registerCount: 32, registerLanes: laneCount,
+	name: "avx512", registerPrefix: "Z", registerCount: 32, registerLanes: laneCount, scalarLimbBits: factorBits,
 	newInstructionSet: func(k *kernel) instructionSet { return avx512{k} },
 }
 
@@ -77,13 +77,13 @@ func (k avx512) multiplyAdd(sum, a, b *value, isHigh bool) *value {
 	return k.apply(opcode, noImmediate, sum.bound+bound, sum, a, b)
 }
 
-func (k avx512) doubleColumns(columns *productColumns) {
+func (k avx512) doubleColumns(columns productColumns) {
 	for index, column := range columns {
 		columns[index] = k.add(column, column)
 	}
 }
 
-func (k avx512) foldColumns(columns *productColumns) element {
+func (k avx512) foldColumns(columns productColumns) element {
 	return mapLimbs(func(index int) *value {
 		return k.add(columns[index], k.multiplyByConstant(columns[limbCount+index], 19))
 	})
@@ -91,21 +91,21 @@ func (k avx512) foldColumns(columns *productColumns) element {
 
 // multiplyElements doubles the high halves first. A high half has weight 2^52, which is twice the radix.
 func (k avx512) multiplyElements(a, b element) element {
-	var columns productColumns
-	k.accumulateProducts(&columns, a, b, true, includeAll)
-	k.doubleColumns(&columns)
-	k.accumulateProducts(&columns, a, b, false, includeAll)
-	return k.foldColumns(&columns)
+	columns := make(productColumns, 2*limbCount)
+	k.accumulateProducts(columns, a, b, true, includeAll)
+	k.doubleColumns(columns)
+	k.accumulateProducts(columns, a, b, false, includeAll)
+	return k.foldColumns(columns)
 }
 
 // squareElement adds the partial products of weight 4, 2 and 1 by Horner's rule.
 func (k avx512) squareElement(a element) element {
-	var columns productColumns
-	k.accumulateProducts(&columns, a, a, true, includeCrossTerms)
-	k.doubleColumns(&columns)
-	k.accumulateProducts(&columns, a, a, false, includeCrossTerms)
-	k.accumulateProducts(&columns, a, a, true, includeSquares)
-	k.doubleColumns(&columns)
-	k.accumulateProducts(&columns, a, a, false, includeSquares)
-	return k.foldColumns(&columns)
+	columns := make(productColumns, 2*limbCount)
+	k.accumulateProducts(columns, a, a, true, includeCrossTerms)
+	k.doubleColumns(columns)
+	k.accumulateProducts(columns, a, a, false, includeCrossTerms)
+	k.accumulateProducts(columns, a, a, true, includeSquares)
+	k.doubleColumns(columns)
+	k.accumulateProducts(columns, a, a, false, includeSquares)
+	return k.foldColumns(columns)
 }

@@ -30,7 +30,7 @@ func extractLimb(integer *big.Int, limbBits, index int) uint64 {
 }
 
 func (k *kernel) loadConstantLimbs(integer *big.Int, limbBits int) (limbs []*value) {
-	for index := range limbCount {
+	for index := range montgomeryBits / limbBits {
 		limbs = append(limbs, k.loadConstant(extractLimb(integer, limbBits, index)))
 	}
 	return limbs

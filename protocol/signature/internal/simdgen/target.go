@@ -30,6 +30,7 @@ type target struct {
 	registerPrefix string
 	registerCount  int
 	registerLanes  int
+	scalarLimbBits int
 	// usesMemoryOperands makes instructions read their last input from memory if it is in no register.
 	usesMemoryOperands bool
 	mnemonics          map[string]string // Replaces AVX-512 opcodes.
