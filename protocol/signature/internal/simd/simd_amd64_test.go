@@ -16,6 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+var fieldPrime = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
+
 // runWithEachInstructionSet runs test as a subtest for each set of kernels.
 func runWithEachInstructionSet(t *testing.T, test func(*testing.T, *verifier)) {
 	hasIFMA := UsesIFMA
@@ -59,9 +61,10 @@ func requireCongruent(t *testing.T, expected, actual, modulus *big.Int) {
 	require.Equal(t, new(big.Int).Mod(expected, modulus).String(), new(big.Int).Mod(actual, modulus).String())
 }
 
-// drawWord returns zero, limit or a random value up to limit.
+// drawWord returns zero, limit, a random value up to limit, or one near a power of two, whose products are ties for rounding.
 func (v *verifier) drawWord(limit uint64) uint64 {
-	return []uint64{0, limit, limit, v.random.Uint64N(limit)}[v.random.IntN(4)]
+	nearPower := uint64(1)<<v.random.IntN(bits.Len64(limit)) + v.random.Uint64N(3) - 1
+	return []uint64{0, limit, limit, v.random.Uint64N(limit), nearPower}[v.random.IntN(5)]
 }
 
 // A fallback would hide a fast path that wrongly fails, so these tests call each path directly.
@@ -137,8 +140,7 @@ func TestSparseCoefficientsHaveAtLeast128Bits(t *testing.T) {
 func TestFieldKernelsAtTheLimbBounds(t *testing.T) {
 	runWithEachInstructionSet(t, func(t *testing.T, v *verifier) {
 		const maxLimb = 1<<51 + 1<<18
-		prime := new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
-		for range 300 {
+		for range 1000 {
 			var a, b, product, square [2]element
 			for _, operand := range []*element{&a[0], &a[1], &b[0], &b[1]} {
 				for index := range len(operand) * laneCount {
@@ -150,8 +152,8 @@ func TestFieldKernelsAtTheLimbBounds(t *testing.T) {
 			for index := range 2 * laneCount {
 				half, lane := index/laneCount, index%laneCount
 				x, y := a[half].convertToInteger(lane), b[half].convertToInteger(lane)
-				requireCongruent(t, y.Mul(x, y), product[half].convertToInteger(lane), prime)
-				requireCongruent(t, x.Mul(x, x), square[half].convertToInteger(lane), prime)
+				requireCongruent(t, y.Mul(x, y), product[half].convertToInteger(lane), fieldPrime)
+				requireCongruent(t, x.Mul(x, x), square[half].convertToInteger(lane), fieldPrime)
 			}
 		}
 	})
