@@ -55,7 +55,7 @@ func TestImplementationsAgreeOnGeneratedEdgeCases(t *testing.T) {
 		return err != nil || point.MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) != 1
 	})
 	// The sizes are on both sides of the limits between the methods, and of their chunks.
-	for _, size := range []int{1, 2, 7, 8, 9, 15, 16, 17, 31, 63, 64, 65, 127, 128, 129, 255, 256, 257, 1025, 2049, 4097} {
+	for _, size := range []int{1, 2, 7, 8, 9, 15, 16, 17, 31, 63, 64, 65, 127, 128, 129, 255, 256, 257, 1025, 2049, 4097, 8193} {
 		items := make([]Item, size)
 		for index := range items {
 			items[index] = drawEdgeItem(random, torsion, smallOrderEncodings)

@@ -20,32 +20,34 @@ const (
 // one magnitude. Each lane adds its buckets to one running sum, largest magnitude first. A point of magnitude m is then part of
 // the running sums at the ends of the buckets m to 1, so the total of those sums contains it m times.
 type bucketWorkspace struct {
-	points       [maxPoints + laneCount]affineEntry
-	terms        [2]vector
-	runningSum   point
-	bucketSums   [maxMagnitude + 2]point // By magnitude: the running sums at the ends of the buckets.
-	firstTerms   [2 * maxMagnitude][laneCount]term
-	links        [maxPoints + laneCount][laneCount]term // By point.
-	endedBuckets [laneCount * (maxMagnitude + 16)]bucketID
-	magnitudes   [4 * laneCount]uint16
+	points     [maxPoints + 1]affineEntry // The last is that of paddingTerm.
+	terms      [2]vector                  // Of two consecutive additions.
+	runningSum point
+	// bucketSums holds the running sums at the ends of the buckets, by magnitude. Every lane starts in an empty bucket above the largest.
+	bucketSums [maxMagnitude + 2]point
+
+	firstTerms   [2 * maxMagnitude][laneCount]term // By magnitude. A length that is a power of two saves a bounds check.
+	links        [maxPoints + 1][laneCount]term    // By point: the term that follows its own.
+	magnitudes   [laneCount]uint16                 // Of the bucket that each lane is in.
+	endedBuckets [laneCount * (maxMagnitude + 1)]bucketID
 }
+
+func repeatTerm(t term) [laneCount]term { return [laneCount]term{t, t, t, t, t, t, t, t} }
 
 // bucketID names one bucket.
 type bucketID struct{ magnitude, lane uint16 }
 
-func (b *bucketWorkspace) setPoints(points []affinePoint) {
-	for index := range points {
-		var entries [laneCount]*affineEntry
-		for lane := range entries {
-			entries[lane] = &b.points[laneCount*index+lane]
-		}
-		storeAffineEntries(&entries, &points[index])
+func (b *bucketWorkspace) storePoints(vectorIndex int, decoded *affinePoint) {
+	var entries [laneCount]*affineEntry
+	for lane := range entries {
+		entries[lane] = &b.points[laneCount*vectorIndex+lane]
 	}
+	storeAffineEntries(&entries, decoded)
 }
 
 // fillBuckets links each point from firstPoint on into one bucket per lane, by the digit of width bits at shift in that lane's word.
 func (b *bucketWorkspace) fillBuckets(scalars []recodedScalar, firstPoint int, shift, width uint) {
-	emptyBuckets := [laneCount]term{endOfBucket, endOfBucket, endOfBucket, endOfBucket, endOfBucket, endOfBucket, endOfBucket, endOfBucket}
+	emptyBuckets := repeatTerm(endOfBucket)
 	for magnitude := range 1<<(width-1) + 1 {
 		b.firstTerms[magnitude] = emptyBuckets
 	}
@@ -67,7 +69,7 @@ func (b *bucketWorkspace) fillBuckets(scalars []recodedScalar, firstPoint int, s
 		linkTerm(6)
 		linkTerm(7)
 	}
-	padding := [laneCount]term{paddingTerm, paddingTerm, paddingTerm, paddingTerm, paddingTerm, paddingTerm, paddingTerm, paddingTerm}
+	padding := repeatTerm(paddingTerm)
 	b.firstTerms[0], b.links[paddingTerm/2] = padding, padding // This drops the terms whose digit is zero.
 }
 
@@ -84,7 +86,7 @@ func (b *bucketWorkspace) addBuckets(sum *point, bucketCount int) {
 		nextTerms[lane] = uint64(b.links[first/2][lane])
 	}
 	for ; remainingCount > 0; terms, nextTerms = nextTerms, terms {
-		endedBuckets := b.enterBuckets(nextTerms)
+		endedBuckets := b.enterBuckets(nextTerms) // Their last terms are in terms.
 		addTerms(&b.runningSum, &b.points[0], terms, nextTerms, &b.links[0])
 		remainingCount -= b.storeBucketSums(endedBuckets)
 	}

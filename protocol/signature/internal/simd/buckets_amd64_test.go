@@ -48,7 +48,7 @@ func requireCorrectSum(t *testing.T, v *verifier, plan *windowPlan, pointCount i
 		signed := new(big.Int).Sub(joinLimbs(wordBits, words...), bias)
 		total.Add(total, signed.Mul(signed, big.NewInt(int64(factor))))
 	}
-	require.True(t, v.decodePoints(pointCount))
+	require.True(t, v.decodePoints(pointCount, v.buckets.storePoints))
 	v.keySums = make([]scalar, pointCount)
 	v.sumWords(plan, 0)
 	v.combineLanes()
@@ -58,7 +58,7 @@ func requireCorrectSum(t *testing.T, v *verifier, plan *windowPlan, pointCount i
 	factor, err := new(edwards25519.Scalar).SetCanonicalBytes(encoded)
 	require.NoError(t, err)
 	v.setEncoding(0, parseScalar(new(edwards25519.Point).ScalarBaseMult(factor).Bytes()), scalar{})
-	require.True(t, v.decodePoints(1))
+	require.True(t, v.decodePoints(1, v.storeVector))
 	addAffine(&v.sum, &v.points[0], 1)
 	// A sum whose coordinates are all zero would also pass findNonzeroLanes.
 	require.NotZero(t, new(big.Int).Mod(v.sum[2].convertToInteger(0), fieldPrime).Sign())

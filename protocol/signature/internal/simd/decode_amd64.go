@@ -50,20 +50,29 @@ func (w *workspace) isPointValid(index int) bool {
 
 func (p *affinePoint) isValid() bool { return !slices.Contains(p.validMask[:], 0) }
 
-// decodePoints decodes the first count encodings into points, and reports whether all are on the curve. It computes the
-// roots of each vector in which one is wrong, so the points do not depend on the roots that the caller has set.
-func (w *workspace) decodePoints(count int) (areValid bool) {
+// pointConsumer receives a vector of decoded points, which is valid only during the call.
+type pointConsumer func(vectorIndex int, decoded *affinePoint)
+
+func (w *workspace) storeVector(vectorIndex int, decoded *affinePoint) {
+	w.points[vectorIndex] = *decoded
+}
+
+// decodePoints passes each vector of the first count encodings to consume once, and reports whether all are on the curve. It
+// computes the roots of each vector in which one is wrong, so the points do not depend on the roots that the caller has set.
+func (w *workspace) decodePoints(count int, consume pointConsumer) (areValid bool) {
 	for ; count%laneCount != 0; count++ {
 		w.setEncoding(count, encodedIdentity, scalar{})
 	}
 	failedVectors := make([]int, 0, 2*decodingPairs)
 	areValid = true
 	for index := range count / laneCount {
-		if decodeWithRoots(&w.points[index], &w.encodings[index], &w.roots[index]); !w.points[index].isValid() {
+		if decodeWithRoots(&w.decoded, &w.encodings[index], &w.roots[index]); w.decoded.isValid() {
+			consume(index, &w.decoded)
+		} else {
 			failedVectors = append(failedVectors, index)
 		}
 		if len(failedVectors) == cap(failedVectors) || (len(failedVectors) > 0 && index == count/laneCount-1) {
-			areValid = w.decodeVectors(failedVectors) && areValid
+			areValid = w.decodeVectors(failedVectors, consume) && areValid
 			failedVectors = failedVectors[:0]
 		}
 	}
@@ -71,7 +80,7 @@ func (w *workspace) decodePoints(count int) (areValid bool) {
 }
 
 // decodeVectors computes the roots and points of at most 2*decodingPairs vectors, and reports whether all are on the curve.
-func (w *workspace) decodeVectors(indexes []int) (areValid bool) {
+func (w *workspace) decodeVectors(indexes []int, consume pointConsumer) (areValid bool) {
 	for slot, index := range indexes {
 		startRoots(&w.powers[0][slot/2][slot%2], &w.encodings[index])
 	}
@@ -79,8 +88,9 @@ func (w *workspace) decodeVectors(indexes []int) (areValid bool) {
 	areValid = true
 	for slot, index := range indexes {
 		finishRoots(&w.roots[index], &w.encodings[index], &power[slot/2][slot%2])
-		decodeWithRoots(&w.points[index], &w.encodings[index], &w.roots[index])
-		areValid = areValid && w.points[index].isValid()
+		decodeWithRoots(&w.decoded, &w.encodings[index], &w.roots[index])
+		consume(index, &w.decoded)
+		areValid = areValid && w.decoded.isValid()
 	}
 	return areValid
 }
@@ -122,7 +132,7 @@ func FillHints(items []Item) {
 	v := verifiers.Get().(*verifier)
 	defer verifiers.Put(v)
 	visitChunks(items, maxPippengerItems, func(_ int, chunk []Item) {
-		v.decodePoints(len(chunk) + v.setPoints(chunk))
+		v.decodePoints(len(chunk)+v.setPoints(chunk), func(int, *affinePoint) {})
 		for index, item := range chunk {
 			for half, pointIndex := range [...]int{index, len(chunk) + v.itemKeys[index]} {
 				v.roots[pointIndex/laneCount].getLane(pointIndex % laneCount).putBytes(item.Hint[32*half:])

@@ -1,4 +1,4 @@
-// Package simd verifies Ed25519 signatures under ZIP-215, eight lanes at a time, with AVX-512 IFMA or with AVX2.
+// Package simd verifies Ed25519 signatures under ZIP-215, eight lanes at a time, with AVX-512 IFMA or with AVX2 and FMA.
 // Only the assembly kernels differ between the two.
 //
 // A signature (R, s) of a key A with the challenge k is valid if 8(R + kA - sB) is the identity. A batch multiplies

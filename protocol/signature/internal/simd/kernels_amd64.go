@@ -86,7 +86,8 @@ func addAddends(p *point, entries *[laneCount]*entry, negatedLanes uint64)
 //go:noescape
 func storeAffineEntries(entries *[laneCount]*affineEntry, q *affinePoint)
 
-// addTerms adds one term per lane to p, and prefetches the points of nextTerms. Terms index the array that starts at firstPoint.
+// addTerms adds terms to p, prefetches the points of nextTerms, and replaces terms by the links of nextTerms. It does not check
+// the bounds of the arrays at firstPoint and firstLinks, so no term may be endOfBucket.
 //
 //go:noescape
 func addTerms(p *point, firstPoint *affineEntry, terms, nextTerms *vector, firstLinks *[laneCount]term)

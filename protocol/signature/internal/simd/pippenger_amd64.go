@@ -61,7 +61,7 @@ func choosePlan(nonceCount, keyCount int) (best *windowPlan) {
 func (v *verifier) checkSum(items []Item) bool {
 	keyCount := v.setPoints(items)
 	plan := choosePlan(len(items), keyCount)
-	if !v.weighItems(items, keyCount, plan) || !v.decodePoints(len(items)+keyCount) {
+	if !v.weighItems(items, keyCount, plan) || !v.decodePoints(len(items)+keyCount, v.buckets.storePoints) {
 		return false
 	}
 	v.sumWords(plan, len(items))
@@ -100,7 +100,6 @@ func (v *verifier) weighItems(items []Item, keyCount int, plan *windowPlan) bool
 // sumWords sets lane j of v.sum to the sum of the points times word j of their scalars.
 func (v *verifier) sumWords(plan *windowPlan, nonceCount int) {
 	pointCount := nonceCount + len(v.keySums)
-	v.buckets.setPoints(v.points[:divideUp(pointCount, laneCount)])
 	v.sum = identityPoint
 	for pass, shift := len(plan.widths)-1, uint(wordBits); pass >= 0; pass-- {
 		width := plan.widths[pass]

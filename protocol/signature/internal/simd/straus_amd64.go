@@ -28,7 +28,7 @@ var loadBaseTable = sync.OnceValue(func() *[baseTableSize]entry {
 	for lane := range laneCount {
 		w.setEncoding(lane, encodedNegatedBase, baseRoot)
 	}
-	w.decodePoints(laneCount)
+	w.decodePoints(laneCount, w.storeVector)
 	w.buildTables(table[:], baseTableSize, 0, &w.points[0])
 	return table
 })
@@ -112,7 +112,7 @@ func (v *verifier) checkLanes(items []Item) (failedLanes uint8) {
 			v.setEncoding(firstKey+index, encodedIdentity, scalar{})
 		}
 	}
-	v.decodePoints(2 * firstKey)
+	v.decodePoints(2*firstKey, v.storeVector)
 	for position := range v.additions {
 		v.additions[position] = v.additions[position][:0]
 	}

@@ -33,14 +33,15 @@ const (
 	maxPoints               = laneCount * maxPointVectors
 )
 
-// workspace has no pointers and only fields of whole cache lines, so the allocator aligns every vector.
+// workspace has no pointers, and only fields of whole cache lines precede a vector, so the allocator aligns every vector.
 type workspace struct {
 	scalars      scalarGroup
 	sum, partial point
 	powers       [5]elementPairs
 	encodings    [maxPointVectors]wordVectors
 	roots        [maxPointVectors]wordVectors // The x or -x of each encoding.
-	points       [maxPointVectors]affinePoint
+	decoded      affinePoint
+	points       [2 * maxStrausGroups]affinePoint // Of checkLanes.
 	entries      [maxStrausGroups * laneCount * keyTableSize]entry
 	buckets      bucketWorkspace
 }
