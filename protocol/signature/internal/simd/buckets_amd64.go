@@ -71,6 +71,7 @@ func (b *bucketWorkspace) fillBuckets(scalars []recodedScalar, firstPoint int, s
 	}
 	padding := repeatTerm(paddingTerm)
 	b.firstTerms[0], b.links[paddingTerm/2] = padding, padding // This drops the terms whose digit is zero.
+	b.points[paddingTerm/2] = affineEntry{0: 1, 5: 1}          // The identity.
 }
 
 // addBuckets adds to each lane of sum the terms of its buckets 1 to bucketCount, times their magnitudes.
