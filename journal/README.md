@@ -54,6 +54,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [The cost of a block](block-cost.md)
 - [A validator's intake: hints, packed batches and fewer messages](intake.md)
 - [Signature verification with AVX-512 IFMA, and with AVX2](signature-verification.md)
+- [Cheaper signature sums: FMA products and running sums](signature-sums.md)
 - [Fixed costs: pacing by write latency](fixed-costs.md)
 - [Threads on one core: two spare processors, and timer slack](event-loop.md)
 - [One write per block](one-write-per-block.md)

@@ -18,8 +18,8 @@ type point [4]element
 
 // affinePoint is a decoded point.
 type affinePoint struct {
-	coordinates [3]element // y+x, y-x and 2dxy.
-	validMask   vector     // Zero in the lanes that were not decoded.
+	_         [3]element // y+x, y-x and 2dxy. Only kernels access them.
+	validMask vector     // Zero in the lanes that were not decoded.
 }
 
 // entry is a single point in three cache lines: Y+X, Y-X, 2dT and 2Z.
