@@ -44,7 +44,9 @@ export function startReceivePanel(network: PageNetwork, wallet: Wallet, account:
   const renderOtherCredit = () => {
     const { request } = tracker;
     earlierEntryCount ??= account.verified?.balance.entryCount;
-    const credit = account.entries.find(({ kind, sequence }) => kind === "credit" && sequence > (earlierEntryCount ?? Infinity) &&
+    // The first verified count can already include credits that followed the request.
+    const credit = account.entries.find(({ kind, sequence, time }) => kind === "credit" &&
+      (sequence > (earlierEntryCount ?? Infinity) || time.getTime() > (request?.blockTime ?? Infinity)) &&
       (request === undefined || (sequence <= request.checkedSequence && request.credits.every((paying) => paying.sequence !== sequence))));
     const text = credit && `${account.formatAmount(credit.amount)} arrived from ${shortenAddress(credit.counterparty)} on ${formatTime(credit.time)}, ${
       credit.reference === "" ? "without a reference" : `with the reference “${credit.reference}”`}.`;

@@ -41,12 +41,14 @@ void describe("payment requests", { concurrency: 2 }, () => {
     await waitForText(page, "payments", "+0.01 EUR");
     await page.click("#receive-tab");
     await waitForText(page, "received[data-state=verified]", /^Paid\. Received 125\.00 EUR in 2 payments.*order-8/);
+    await page.route(isGatewayUrl, (route) => route.abort()); // The next request and its credit precede the first verified balance.
     await page.reload();
     await page.click("#receive-tab");
     await waitForText(page, "received", /^Paid\. Received 125\.00 EUR/);
     await page.click("#new-request");
     await makeRequest(page, "125", "order-8");
     await payPage(page, 2n, "tip");
+    await page.unrouteAll();
     await waitForText(page, "other-credit", "0.02 EUR");
     await waitForText(page, "received", /^Waiting/);
   });
