@@ -136,7 +136,7 @@ func TestCurrencyNamesOfOtherLanguagesAreChecked(t *testing.T) {
 			"Frank Peters, Corona office|フランス支社",
 		"recipient;amount;Country\n@;1;%\n@;2;DE": "FR|KR",
 		"recipient;amount;Anrede\n@;1;%\n@;2;Hr.": "Fr.",
-		"recipient;amount;Saaja\n@;1;%\n@;2;Li":   "Ezra Pound|Frank|Dolores Libra",
+		"recipient;amount;Saaja\n@;1;%\n@;2;Li":   "Ezra Pound|Frank|Dolores Libra|-|?|１５００",
 		"recipient;amount;Currency\n@;1;%":        "欧元|Euro",
 	} {
 		for text := range strings.SplitSeq(texts, "|") {

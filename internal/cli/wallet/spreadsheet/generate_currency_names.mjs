@@ -18,7 +18,7 @@ const codes = Intl.supportedValuesOf("currency").filter((code) => !/\(\d/.test(g
 function listNames(language, code) {
   const format = new Intl.NumberFormat(language, { style: "currency", currency: code, currencyDisplay: "name", maximumFractionDigits: 0 });
   const plurals = [1, 2, 5].map((count) => format.formatToParts(count).find(({ type }) => type === "currency")?.value ?? code);
-  return [getName(language, code), ...plurals].filter((name) => name !== code);
+  return [getName(language, code), ...plurals].filter((name) => name !== code && /\p{L}/u.test(name));
 }
 
 const splitWords = (/** @type {string} */ name) => name.normalize("NFKC").replaceAll("İ", "i").toLowerCase().match(/[\p{L}\p{M}]+/gu) ?? [];
