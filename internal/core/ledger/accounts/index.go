@@ -81,12 +81,6 @@ func (x *accountIndex) getFirstSlot(hash uint64) *hashtable.Slot {
 	return set.GetFirstSlot(slotHash)
 }
 
-// prefetchSlots prefetches what most searches for a key with hash read.
-func (x *accountIndex) prefetchSlots(hash uint64) {
-	set, slotHash := x.getPartition(hash)
-	prefetch.Slice(set.GetFirstSlots(slotHash, 5))
-}
-
 // guessRecord returns the record that a key with hash most likely has, or ListHeadIndex, without reading any record.
 func (x *accountIndex) guessRecord(hash uint64) uint32 {
 	set, slotHash := x.getPartition(hash)

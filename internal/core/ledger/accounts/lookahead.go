@@ -3,9 +3,10 @@ package accounts
 import (
 	"slices"
 
+	"github.com/nalora/nalora/internal/core/ledger/hashtable"
 	"github.com/nalora/nalora/internal/core/ledger/nonceset"
-	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/core/ledger/prefetch"
+	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -34,36 +35,27 @@ func (t *Table) PrefetchNonces(transactions []*protocol.Transaction) {
 	}
 }
 
-// lookupsPerTask is the number of addresses that one task of GuessIndexes takes.
-const lookupsPerTask = 1024
-
-// GuessIndexes sets each of indexes to the resident record that the result of getAddress for its position most likely has, or to
-// recordstore.ListHeadIndex. It reads no record, and uses at most coreCount cores.
-func (t *Table) GuessIndexes(indexes []uint32, coreCount int, getAddress func(position int) *protocol.Address) {
-	parallel.RunRanges(coreCount, len(indexes), lookupsPerTask, func(begin, end int) {
-		const distance = 2 * prefetch.BatchSize
-		var hashes [distance]uint64 // Of the positions whose slots have been prefetched. Zero stands for another shard.
-		for position := begin; position < end+distance; position++ {
-			hash := &hashes[position%distance]
-			if previous := position - distance; previous >= begin {
-				if indexes[previous] = listHeadIndex; *hash != 0 {
-					indexes[previous] = t.index.guessRecord(*hash)
-				}
-			}
-			if *hash = 0; position >= end {
-				continue
-			} else if address := getAddress(position); address.Shard == t.Shard {
-				*hash = t.index.hashKey(&address.KeyHash)
-				t.index.prefetchSlots(*hash)
-			}
+// PrefetchSlots prefetches the index slots of those addresses that are on this shard.
+func (t *Table) PrefetchSlots(addresses []*protocol.Address) {
+	slots := make([]*hashtable.Slot, 0, 2*prefetch.BatchSize)
+	for _, address := range addresses {
+		if address.Shard == t.Shard {
+			slots = append(slots, t.index.getFirstSlot(t.index.hashKey(&address.KeyHash)))
 		}
-	})
+	}
+	prefetch.Values(slots)
 }
 
-// PrepareLookup prefetches the record at index, and makes it the first guess of FindAccount for address. index must be a result of
-// GuessIndexes since which no page has been evicted.
-func (t *Table) PrepareLookup(address *protocol.Address, index uint32) {
-	if *t.getGuess(address) = index; index != listHeadIndex {
-		prefetch.Value(t.GetRecord(index))
+// PrepareLookups prefetches the records that addresses most likely have, and stores their indexes as the guesses of FindAccount.
+func (t *Table) PrepareLookups(addresses []*protocol.Address) {
+	records := make([]*recordstore.Record, 0, 2*prefetch.BatchSize)
+	for _, address := range addresses {
+		index := uint32(recordstore.ListHeadIndex)
+		if address.Shard == t.Shard {
+			index = t.index.guessRecord(t.index.hashKey(&address.KeyHash))
+			records = append(records, t.GetRecord(index))
+		}
+		*t.getGuess(address) = index
 	}
+	prefetch.Values(records)
 }

@@ -79,21 +79,24 @@ func (t *Table) IsNonResident(address *protocol.Address) bool {
 	return address.Shard == t.Shard && t.index.guessRecord(t.index.hashKey(&address.KeyHash)) == listHeadIndex
 }
 
-// LoadAccounts follows GuessIndexes with the same arguments. It loads the accounts that were not found, at the positions for which
-// isNeeded holds, and then guesses all indexes again. It can miss an account, which FindAccount then loads.
-func (t *Table) LoadAccounts(indexes []uint32, getAddress func(position int) *protocol.Address, isNeeded func(position int) bool) {
-	if t.pager.absentCount == 0 {
-		return
-	}
+// LoadAccounts loads those accounts that exist at the results of getAddress for the positions below count, for which isNeeded holds
+// unless that is nil. It can miss an account, which FindAccount then loads.
+func (t *Table) LoadAccounts(count int, getAddress func(position int) *protocol.Address, isNeeded func(position int) bool) {
 	var unknown []protocol.Address
-	for position, index := range indexes {
-		if index == listHeadIndex && getAddress(position).Shard == t.Shard && isNeeded(position) {
-			unknown = append(unknown, *getAddress(position))
+	for begin := 0; begin < count && t.pager.absentCount > 0; begin += 2 * prefetch.BatchSize {
+		batch := make([]*protocol.Address, 0, 2*prefetch.BatchSize)
+		for position := begin; position < min(count, begin+cap(batch)); position++ {
+			batch = append(batch, getAddress(position))
+		}
+		t.PrefetchSlots(batch)
+		for offset, address := range batch {
+			if t.IsNonResident(address) && (isNeeded == nil || isNeeded(begin+offset)) {
+				unknown = append(unknown, *address)
+			}
 		}
 	}
 	if len(unknown) > 0 {
 		t.loadAccounts(unknown)
-		t.GuessIndexes(indexes, 1, getAddress)
 	}
 }
 
@@ -222,6 +225,3 @@ func (t *Table) visitSpans(coreCount int, visit func(span *recordstore.Store)) {
 		visit(records)
 	})
 }
-
-// HasAbsentPages reports whether a lookup can read the checkpoint.
-func (t *Table) HasAbsentPages() bool { return t.pager.absentCount > 0 }

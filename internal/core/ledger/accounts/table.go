@@ -23,8 +23,8 @@ const (
 type Table struct {
 	recordstore.Store
 	index *accountIndex
-	// guesses caches the arguments of PrepareLookup by the first bits of the address, which spares FindAccount its search.
-	guesses   [4096]uint32
+	// guesses caches the results of PrepareLookups by the first bits of the address, which spares FindAccount its search.
+	guesses   [1024]uint32
 	order     addressorder.Order
 	tree      *commitment.Tree
 	migration migration
@@ -69,6 +69,9 @@ func (t *Table) ComputeTree() protocol.Tree { return t.tree.ComputeTree() }
 func (t *Table) getGuess(address *protocol.Address) *uint32 {
 	return &t.guesses[int(binary.LittleEndian.Uint16(address.KeyHash[:]))%len(t.guesses)]
 }
+
+// GuessIndex returns the result of the last PrepareLookups for address, or else any record index.
+func (t *Table) GuessIndex(address *protocol.Address) uint32 { return *t.getGuess(address) }
 
 // FindAccount returns the record index of the account at address. It can read the checkpoint.
 func (t *Table) FindAccount(address *protocol.Address) (index uint32, isFound bool) {

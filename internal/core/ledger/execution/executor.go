@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/nalora/nalora/internal/core/ledger/accounts"
+	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
 	"github.com/nalora/nalora/internal/core/ledger/staking"
 	"github.com/nalora/nalora/protocol"
@@ -23,10 +24,7 @@ type Executor struct {
 	outbox   outboxLog
 	// transactionIDs holds the concatenated IDs of the executed transactions, so that no later pass reads the transactions.
 	transactionIDs []byte
-	// partyIndexes holds the likely record indexes of the recipients of a batch of credits, or of the sender and the recipient of
-	// each transaction of a batch.
-	partyIndexes []uint32
-	effects      []effect // Of the executing transaction.
+	effects        []effect // Of the executing transaction.
 	// hasValidSignatures holds, by transaction ID, the results of verifyOrders in the executing block.
 	hasValidSignatures map[protocol.Hash]bool
 }
@@ -57,6 +55,23 @@ func (x *Executor) CheckTransaction(parent *Version, transaction *protocol.Trans
 	checker := authorizer{accounts: x.accounts, recentKeys: x.recentKeys, parent: parent, blockTime: blockTime, rules: CurrentRules}
 	_, err := checker.authorizeTransaction(transaction)
 	return err
+}
+
+// PrefetchSenders loads what CheckTransaction reads for a few dozen transactions, and the index slots of their recipients.
+func (x *Executor) PrefetchSenders(transactions []*protocol.Transaction) {
+	x.loadSenders(transactions)
+	senders, recipients := make([]*protocol.Address, 0, 2*prefetch.BatchSize), make([]*protocol.Address, 0, 2*prefetch.BatchSize)
+	for _, transaction := range transactions {
+		senders, recipients = append(senders, &transaction.Sender), append(recipients, &transaction.Recipient)
+	}
+	x.accounts.PrefetchSlots(senders)
+	x.accounts.PrefetchSlots(recipients)
+	x.accounts.PrepareLookups(senders)
+	x.prefetchPaymentKeys(transactions)
+}
+
+func (x *Executor) loadSenders(transactions []*protocol.Transaction) {
+	x.accounts.LoadAccounts(len(transactions), func(position int) *protocol.Address { return &transactions[position].Sender }, nil)
 }
 
 // CheckNotice returns nil if notice would take effect in a block on v.

@@ -129,7 +129,7 @@ func (e *execution) creditSlice(slice *protocol.Slice) {
 	outboxIndex := slice.FirstIndex
 	for round := range slices.Chunk(slice.Entries, e.accounts.GetRoundLength()) {
 		e.extendRound(len(round))
-		e.findRecipients(round)
+		e.accounts.LoadAccounts(len(round), func(position int) *protocol.Address { return &round[position].Recipient }, nil)
 		for position := range round {
 			if position%prefetch.BatchSize == 0 {
 				e.prefetchCredits(round, position)

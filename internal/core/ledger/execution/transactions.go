@@ -24,27 +24,23 @@ func (e *execution) exceedsBlockLimit(senderIndex uint32, transaction *protocol.
 func (e *execution) executeTransactions(candidates []*protocol.Transaction) {
 	for round := range slices.Chunk(candidates, e.accounts.GetRoundLength()) {
 		e.extendRound(len(round))
-		batchSize := len(round)
-		if e.coreCount <= 1 && !e.accounts.HasAbsentPages() { // Otherwise large batches gain more, by concurrent lookups or merged reads.
-			batchSize = cachedLookupCount
-		}
-		for batch := range slices.Chunk(round, batchSize) {
-			e.executeBatch(batch, len(candidates))
-		}
+		e.executeRound(round, len(candidates))
 	}
 }
 
-// executeBatch executes some of the block's candidateCount transactions.
-func (e *execution) executeBatch(candidates []*protocol.Transaction, candidateCount int) {
+// executeRound executes some of the block's candidateCount transactions.
+func (e *execution) executeRound(candidates []*protocol.Transaction, candidateCount int) {
 	body := &e.result.Block.Body
 	checker := authorizer{
 		accounts: e.accounts, recentKeys: e.recentKeys, parent: e.parent, blockTime: e.version.Header.Time, rules: e.rules,
 	}
+	e.loadSenders(candidates)
 	// A skipped transaction pays no fee, so it must not cost the read of its recipient.
-	e.findParties(candidates, e.coreCount, func(transaction *protocol.Transaction) bool {
-		_, err := checker.authorizeTransaction(transaction)
-		return err == nil
-	})
+	e.accounts.LoadAccounts(len(candidates), func(position int) *protocol.Address { return &candidates[position].Recipient },
+		func(position int) bool {
+			_, err := checker.authorizeTransaction(candidates[position])
+			return err == nil
+		})
 	hasVerifiedOrders := false
 	for position, transaction := range candidates {
 		if position%prefetch.BatchSize == 0 {

@@ -43,12 +43,6 @@ func (s *Set) getNextPosition(position int) int {
 // GetFirstSlot returns the slot at which the search for hash starts.
 func (s *Set) GetFirstSlot(hash uint32) *Slot { return &s.slots[s.getFirstPosition(hash)] }
 
-// GetFirstSlots returns GetFirstSlot and the slots after it, which are at most count together.
-func (s *Set) GetFirstSlots(hash uint32, count int) []Slot {
-	position := s.getFirstPosition(hash)
-	return s.slots[position:min(position+count, len(s.slots))]
-}
-
 // FindSlot returns the first slot with hash, or an empty one. The caller may change the value of the former.
 func (s *Set) FindSlot(hash uint32) *Slot {
 	for position := s.getFirstPosition(hash); ; position = s.getNextPosition(position) {
