@@ -16,8 +16,8 @@ import (
 const (
 	// warmUpTransferCount fills the recent keys, so that the measured blocks forget as many keys as they add.
 	warmUpTransferCount = 1_100_000
-	// blockInterval lets the keys of the warm-up exceed their lifetime. One hour of such blocks is valid.
-	blockInterval = 200 * time.Millisecond
+	// transferInterval of block time lets the keys of the warm-up exceed their lifetime.
+	transferInterval = 25 * time.Microsecond
 	// evictionBytes exceeds the level 3 cache of one core.
 	evictionBytes = 64 << 20
 )
@@ -50,7 +50,7 @@ func BenchmarkExecute(b *testing.B) {
 				state.OmitReceipts()
 			}
 			for range warmUpTransferCount / w.blockSize {
-				executeBodyAfter(b, state, w.makeBody(b), blockInterval)
+				executeBodyAfter(b, state, w.makeBody(b), time.Duration(w.blockSize)*transferInterval)
 			}
 			measureBlocks(b, w, state)
 		})
@@ -69,7 +69,7 @@ func measureBlocks(b *testing.B, w *workload, state *ledger.State) {
 		}
 		runtime.ReadMemStats(&before)
 		start := time.Now()
-		executeBodyAfter(b, state, body, blockInterval)
+		executeBodyAfter(b, state, body, time.Duration(w.blockSize)*transferInterval)
 		durations = append(durations, time.Since(start))
 		runtime.ReadMemStats(&after)
 		allocatedBytes += after.TotalAlloc - before.TotalAlloc
