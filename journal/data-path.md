@@ -57,6 +57,24 @@ collections become rare. The pool takes a batch's memory back once a finalized b
 `BenchmarkPassThroughPool`: 0.47, 0.53 and 0.41 µs per transfer without reuse, and 0.20, 0.23 and 0.20 with it. Allocation fell from 543 to 7 bytes per transfer. We rejected reference counts, which every holder of a block would have to keep right.
 A gateway's blocks are still allocated, because its receipts and caches point into them for minutes.
 
+## More cores
+
+`BenchmarkCapacity` saturates one validator with 187,500 accounts, without TLS, feeds or other shards. `GOMAXPROCS` sets its cores:
+
+```sh
+GOMAXPROCS=4 go test ./internal/node/validator -run '^$' -bench BenchmarkCapacity -benchtime 1x
+```
+
+| Thousands of transfers per second | 1 core | 4 cores | 8 cores |
+| --- | --- | --- | --- |
+| Zen 4 | 287, 285 | 603, 655, 714, 651, 615 | Not measured |
+| Zen 4, with blocks of up to 32,768 transfers (not kept) | 292, 298 | 591, 644, 691, 643, 749 | Not measured |
+| Zen 3 without AVX-512, at 2623182f | 116, 158, 158 | 352, 526, 469 | 458, 699, 653 |
+
+With `GOMAXPROCS=1` on the otherwise idle Zen 3 machine, the kernel's work can still use other cores. Four Zen 4 cores give 2.3 times one, and eight Zen 3 cores do not reach 1,000,000 per second.
+The limit is the event loop, which spends 1.5 µs on a transfer: 0.70 in `executeBody`, 0.44 in `finishBlock`, 0.28 waiting for the fsync and 0.07 appending. Larger blocks therefore gain nothing. The next gains would come from
+looking accounts up beside the loop, and from writing a block while its state is hashed.
+
 ## Slow members
 
 A member that was behind verified each downloaded block without hints, which took longer than its execution. Verifying afterwards cut the gap of a shard that needs a member with 12% of a core from 4.5–8.1 s to 1.7–2.7 s in a prototype.
@@ -64,3 +82,23 @@ The product also remembers the unchecked heights across restarts. Treating all b
 
 Deferred finalizations were built for members that store without executing, and also pipeline the download: the next response arrives and is verified while the previous one executes. The first version deferred closing blocks too, and so made every
 short epoch wait for a turn of the event loop.
+
+## Catching up, the archive and the audit
+
+Single runs in which all validators, one gateway and the load shared four cores, without injected latency:
+
+| Accounts | Load per second | The validator | Caught up after |
+| --- | --- | --- | --- |
+| 3 million | 40,000 | Was away for 30 s | 13.2 s |
+| 3 million | 60,000 | Was away for 18 s | 11.9 s |
+| 3 million | 60,000 | Had an empty disk | 12.9 s |
+| 12.5 million | 60,000 | Was away for 60 s | Not within the remaining 43 s of load |
+| 12.5 million | 60,000 | Had an empty disk | Not within the remaining 25 s of load, of which it spent 19 building the genesis state |
+
+In the last two rows the cores were saturated, and the gateway fell behind as well. Afterwards, without load, the same validator downloaded and replayed 203,000 transfers per second on 1.7 cores, in blocks of about 540 transfers.
+At that rate a validator that has missed 60 s at 100,000 per second needs about 60 s, not the 15 s that are the target. More than half of a block's execution is `finishBlock`, mostly the account tree. Updating that tree once for a run of certified
+blocks is the next step. A node with an empty disk should also ask for a snapshot before it builds the genesis state. The gain of requesting a snapshot's next part in advance is not measured.
+
+`nalora audit` verified that shard's 6.3 million transfers in 44 s, of which 19 s preceded the first block. The rest is 250,000 transfers per second, a quarter of the target of ten times the peak. It reads, decodes and executes on one goroutine.
+
+For the archive, `BenchmarkSegment` gives these µs per transfer on one core: 1.29 to build and 0.39 to verify blocks, and 3.04 and 1.62 for receipts. That is 0.63 cores at 100,000 per second.

@@ -33,3 +33,8 @@ of the same height as a duplicate.
 
 The client's own retries (`MaxRetries`) also repeat requests to a store that refuses connections, which delays the other copy by seconds. So the bucket repeats only the statuses 429, 500 and 503, and a listing continues from its last key.
 The client derives an Amazon host from the region. The bucket computes that host from a presigned URL, and refuses a configuration in which it is not the endpoint.
+
+## The ceremony with real processes
+
+We sent a payment, killed a shard's nodes 0.1 to 0.5 s later, deleted the validators' data and held the restart ceremony with one gateway. Then we checked a cross-shard payment's status, the payee's statement and the gateway's audit.
+Before the fix, a check failed in 6 of 11 runs. After it, none failed in 11.
