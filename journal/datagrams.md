@@ -33,14 +33,14 @@ that were asked during the stall 4 to 8 s.
 
 ## Result
 
-A quiet 32-core machine, 25 validators, one-core gateways, 1,560 payments/s from the SDK with a round trip of 80 ms, alternately. The CPU time includes following the chain.
+A quiet 32-core machine, 25 validators, one-core gateways, 1,560 payments/s from the SDK with a round trip of 80 ms, alternately. The CPU time includes following the chain. 35822259 was measured before its last rebase.
 
 | Phones | Gateways | µs per payment | p50 in ms |
 | --- | --- | --- | --- |
 | fc9d777 | 3 | 1,058, 1,015, 1,012 | 299, 300, 299 |
-| ab88c8bc, returning, after the first contacts of the first 0.3 s | 1 | 350, 340, 347 | 101, 100, 101 |
-| ab88c8bc, browsers | 3 | 1,447, 1,452, 1,453 | 270, 270, 270 |
-| ab88c8bc, first contacts that also read the fee and their keys | 3 | 2,061, 2,100, 2,093 | 669, 625, 669 |
+| 35822259, returning, after the first contacts of the first 0.3 s | 1 | 350, 340, 347 | 101, 100, 101 |
+| 35822259, browsers | 3 | 1,447, 1,452, 1,453 | 270, 270, 270 |
+| 35822259, first contacts that also read the fee and their keys | 3 | 2,061, 2,100, 2,093 | 669, 625, 669 |
 
 **The goal of a fifth is missed: it is a third.** Browsers became dearer although their path is unchanged, so we attribute about 0.2 cores per gateway to the higher block rate of the new agreement.
 On a shared machine that made fewer blocks, a returning phone cost 154 µs in one run. A waiting transfer takes 1,980 bytes with its entry of the pool, a credit 1,237 and a watch 699.

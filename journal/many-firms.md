@@ -7,9 +7,9 @@ checked the pool's capacity, and applied no block for seconds.
 ## Result
 
 A quiet 32-core machine, four validators and one two-core gateway, 6 s per run, alternately. The old version has a patch that only adds clients. The new one also has a faster agreement,
-which explains the first row.
+which explains the first row. 35822259 was measured before its last rebase.
 
-| Load | fc9d777 | ab88c8bc |
+| Load | fc9d777 | 35822259 |
 | --- | --- | --- |
 | 25,000/s from one client: settled per second; p99 in ms | 24,806, 24,816, 24,788; 73, 65, 92 | 24,881, 24,881, 24,868; 36, 29, 29 |
 | The same from 300 (`scenarios/many-firms.toml`) | 4,558, 8,026, 8,729; some never settle | 24,404, 24,304, 24,545; 270, 206, 217 |
