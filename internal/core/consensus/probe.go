@@ -21,7 +21,7 @@ const (
 type probeRound struct {
 	nonce        uint64
 	responders   []responderState  // By member index.
-	replyViews   []uint64          // The view of each reply, by member index.
+	replyViews   []uint64          // The view of each reply, or the one after its SignedView if that is lower, by member index.
 	instanceIDs  []peer.InstanceID // The instance that sent each reply, by member index.
 	isCounted    []bool            // By member index. See hasCountedQuorum.
 	sentAt       time.Time
@@ -66,7 +66,7 @@ func (e *Engine) respondToProbe(now time.Time, prober peer.ID, nonce uint64) {
 			e.resetBackoff(now, prober)
 		}
 	}
-	reply := &ProbeReply{Nonce: nonce, IsLogComplete: e.isLogTrusted()}
+	reply := &ProbeReply{Nonce: nonce, IsLogComplete: e.isLogTrusted(), SignedView: e.log.signer.View}
 	reply.HasGatewayResponse = e.hasGatewayResponse && e.recovery.phase < PhaseActive
 	if isMember {
 		reply.ProberVote = epoch.members[index].newestVote
@@ -93,7 +93,7 @@ func (e *Engine) addProbeReply(now time.Time, memberIndex int, message *Message)
 	e.epoch.members[memberIndex].hasReplied = true
 	e.hasGatewayResponse = e.hasGatewayResponse || reply.HasGatewayResponse
 	instanceID, earlierIDs := message.Sender.Instance.ID, e.recovery.earlierInstanceIDs
-	probe.replyViews[memberIndex], probe.instanceIDs[memberIndex] = message.Sender.View, instanceID
+	probe.replyViews[memberIndex], probe.instanceIDs[memberIndex] = min(message.Sender.View, reply.SignedView+1), instanceID
 	probe.isCounted[memberIndex] = reply.IsLogComplete || (earlierIDs != nil && earlierIDs[memberIndex] == instanceID)
 	switch {
 	case message.Sender.isActiveIn(message.Sender.View):
@@ -142,8 +142,8 @@ func (e *Engine) repeatProbe(now time.Time) {
 	}
 }
 
-// discountOldLogs runs before the replies are counted. A signer of the newest finalization whose reply is not from a later view has
-// forgotten its vote, although it does not know yet.
+// discountOldLogs runs before the replies are counted. A signer of the newest finalization whose reply is not from a later view, or
+// whose log ends before that view, has forgotten its vote. It may never learn that, because it can hold a finalization by other signers.
 func (e *Engine) discountOldLogs() {
 	probe, finalization := e.recovery.probe, e.epoch.getCertificate(e.epoch.finalizedView, protocol.VoteFinalize)
 	for index, state := range probe.responders {
