@@ -46,6 +46,13 @@ Each row adds to the one above. ns per signature, by the size of the check.
 - **Decoding into the table** saves 2 MB per verifier and no time. The 6% that it loses at 2,048 also appeared in another build of the row above, so it is probably memory layout.
   A verifier now reserves 5.9 MB instead of 2.3.
 
+A whole validator (`BenchmarkCapacity`, 400,000 transfers, three alternating pairs of runs on the busy Zen 5) varied by more than the gain. In µs per transfer:
+
+| | Before | After | After, with checks of 7,168 |
+| --- | --- | --- | --- |
+| IFMA | 3.62, 3.86, 3.50, 2.96, 3.40, 3.46 | 3.85, 3.68, 2.95, 3.11, 2.47, 2.98 | 3.21, 2.97, 3.40, 3.34, 2.88, 3.29 |
+| AVX2 | 6.96, 7.49, 5.89, 5.55, 4.86, 5.53 | 5.30, 6.30, 5.86, 6.03, 5.12, 5.47 | 5.52, 4.47, 4.71, 5.01, 5.22, 5.51 |
+
 ## Failures and wrong guesses
 
 - **IFMA gained nothing beyond the noise.** An addition takes 66 ns, and 60 is the multipliers' limit. With buckets in memory it took 94, and running sums were expected to reach 80.
@@ -66,4 +73,5 @@ A signature has 128 bits of coefficient and, for 70% of them, 253 bits of key sc
 | Chaining the high halves of FMA products | Under 10%, AVX2 only | Two products of carried limbs just exceed the exponent's range. |
 | Short key scalars by lattice reduction | None | With 128 bits of entropy, the two scalars still have 381 bits together. |
 
-Zen 3 takes 1.6 times as long as Zen 5 for the same AVX2 sum. Whether the order of the instructions matters there is untested.
+Zen 3 takes 1.6 times as long as Zen 5 for the same AVX2 sum. On Zen 5, FMA operands in memory and 5 or 10 instructions between dependent ones gained nothing
+(1,911, 1,851 and 1,866 against 1,833 at 2,048), and 20 cost 67% more, with a fifth more instructions. Whether the order matters on Zen 3 is untested.
