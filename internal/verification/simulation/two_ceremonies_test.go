@@ -110,6 +110,12 @@ func (s *shard) emptyStalledShardOfAnOldOrder(t *testing.T, hasOwnCeremony bool,
 	s.requireProgress(t, destination.validators...)
 	s.injectIsolation(disasterPeriod)
 	s.RunFor(20 * time.Second)
+	// A shard must stop if every copy of a notarized block is lost, so the gateway must have the newest one.
+	require.True(t, s.RunUntil(certificationLimit, func() bool {
+		return !slices.ContainsFunc(destination.validators, func(h *host) bool {
+			return h.process.replica.Chain().FindHighestStoredHeight() != destination.gateways[0].getHeight()
+		})
+	}))
 	for _, h := range destination.validators[:emptiedCount] {
 		h.restartOrder = nil
 		h.restartProcess(time.Second)
