@@ -54,7 +54,8 @@ func TestLongKnownIssueEmptyDiskWithLargeGenesis(t *testing.T) {
 
 // After the epoch change a client needs a source and two witnesses. The other shards' gateways have not seen the closing header.
 func TestKnownIssueIsolatedShardLacksWitnesses(t *testing.T) {
-	directory, _ := tryScenario(t, "duration=9s", "network.gateways_per_shard=3", "network.epoch_duration=2s", "load.cross_shard_share=0.0",
+	directory, _ := executeScenario(t, "duration=9s", "network.gateways_per_shard=3", "network.epoch_duration=2s",
+		"load.cross_shard_share=0.0",
 		`fault=[{at="1s", duration="7s", type="isolate", shards=[0]}, {at="1s", duration="7s", type="kill", shards=[0], gateways=[0]}]`)
 	result := readReport(t, directory)
 	require.Equal(t, map[string]int{"settled": result.Submissions}, result.Results)

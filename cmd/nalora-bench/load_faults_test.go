@@ -13,9 +13,9 @@ import (
 
 func TestPausedAndKilledLoadProcessesLeaveOnlyTheirOwnRowsUndecided(t *testing.T) {
 	t.Parallel()
-	directory, err := tryScenario(t, "duration=6s", "load.processes=3", "load.keyed_share=0.5",
+	directory, err := executeScenario(t, "duration=6s", "load.processes=3", "load.keyed_share=0.5",
 		`fault=[{at="1s", duration="4s", type="pause", loads=[1]}, {at="2s", type="kill", loads=[2]}]`)
-	require.NoError(t, err)
+	require.ErrorIs(t, err, errUndecided)
 	result := readReport(t, directory)
 	for _, tag := range check.Tags {
 		verdict := result.Promises[tag]

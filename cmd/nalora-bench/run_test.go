@@ -108,20 +108,31 @@ func runScenario(t *testing.T, overrides ...string) (*report.Report, string) {
 }
 
 func tryScenario(t *testing.T, overrides ...string) (directory string, err error) {
+	directory, err = executeScenario(t, overrides...)
+	return directory, ignoreExplainedWaits(t, directory, err)
+}
+
+func executeScenario(t *testing.T, overrides ...string) (directory string, err error) {
 	directory = t.TempDir()
 	arguments := []string{"run", "testdata/small.toml", "--output", directory, "--pin=false"}
 	for _, override := range overrides {
 		arguments = append(arguments, "--set", override)
 	}
-	return directory, ignoreUndecided(executeCommand(t, arguments...))
+	return directory, executeCommand(t, arguments...)
 }
 
-// ignoreUndecided accepts a run with waits that its gateway faults or its backlog explain.
-func ignoreUndecided(err error) error {
-	if errors.Is(err, errUndecided) {
-		return nil
+// ignoreExplainedWaits accepts a run whose undecided facts are waits that its gateway faults or its backlog explain.
+// A slow load process or an unread balance remains an error.
+func ignoreExplainedWaits(t *testing.T, directory string, err error) error {
+	if !errors.Is(err, errUndecided) {
+		return err
 	}
-	return err
+	for tag, verdict := range readReport(t, directory).Promises {
+		if verdict.Undecided != verdict.UndecidedCauses[check.CauseBacklog]+verdict.UndecidedCauses[check.CauseUnfinished] {
+			return fmt.Errorf("%w: %s has the causes %v", err, tag, verdict.UndecidedCauses)
+		}
+	}
+	return nil
 }
 
 func TestTraceWithEveryKind(t *testing.T) {
@@ -266,7 +277,7 @@ processes = ["validator-%[1]d-0", "validator-%[1]d-1", "validator-%[1]d-2", "val
 		})
 	}
 	require.NoError(t, hosts.Wait())
-	require.NoError(t, ignoreUndecided(execute("merge", directory)))
+	require.NoError(t, ignoreExplainedWaits(t, directory, execute("merge", directory)))
 	result := requireConsistentOutput(t, directory)
 	assert.Equal(t, map[string]int{"settled": result.Submissions}, result.Results)
 	assert.Equal(t, []string{"lost"}, result.MissingHosts)

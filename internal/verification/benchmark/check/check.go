@@ -32,9 +32,9 @@ const (
 
 // Causes of an undecided fact, besides a load process.
 const (
-	causeBacklog    = "backlog, faulty gateway or losses"
-	causeUnfinished = "unfinished transfer"
-	causeUnread     = "unread balance"
+	CauseBacklog    = "backlog, faulty gateway or losses"
+	CauseUnfinished = "unfinished transfer"
+	CauseUnread     = "unread balance"
 )
 
 // Verdict is the result of checking one promise.
@@ -103,7 +103,7 @@ func (v *Verdict) checkWait(
 			formatMicros(loadMicros),
 		)
 	default:
-		v.addUndecided(causeBacklog, "%s; the bound is %s, and a backlog, a faulty gateway or losses can explain %s more",
+		v.addUndecided(CauseBacklog, "%s; the bound is %s, and a backlog, a faulty gateway or losses can explain %s more",
 			describeWait(), bound, allowance)
 	}
 }

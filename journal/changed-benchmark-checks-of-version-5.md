@@ -1,0 +1,19 @@
+# Changed checks of the benchmark in version 5
+
+A reading of `internal/verification/benchmark/check`, `cmd/nalora-bench` and `scenarios/` from fc9d777 to bd2e5d6, by a model that did not write the changes. The verdicts are model-labelled.
+
+| File | Change | Verdict |
+| --- | --- | --- |
+| `check.go`, `liveness.go`, `isolation.go` | A wait is undecided, not violated, if the row's own load process explains its excess. | The run still fails, and names the process. A load process that the SDK itself saturates can so turn a violation into an undecided fact, but not into a pass. |
+| `exactly_once.go` | An unread balance is undecided. | The run still fails. |
+| `exactly_once.go`, `ledger.go` | A final balance is compared with the history at its own block. | As strict together with `light_client.go`, which bounds that block's age, and with the channels' counts. |
+| `exactly_once.go` | A credit is due only 3 s after its debit. | That row is undecided anyway. |
+| `light_client.go` | An old header is undecided if its reader was paused for the excess. | The run still fails. |
+| `liveness.go` | A first contact gets a fourth round trip, for the fee. | It is a new kind of client. The others keep three, although a returning phone needs one. |
+| `queue.go` | The backlog counts a row from when it was sent. | A late load no longer enlarges the allowance before it has sent anything. |
+| `threshold.go`, `stall-phones.toml` | A name and a comment | No change. By default its phones now have the mix of kinds, and its firms their own clients. |
+| `check_test.go` | Each seeded fault also runs beside faulty load processes. "missing balance" moved to `load_faults_test.go`. | Stricter |
+| `known_issues_test.go` | An undecided promise also counts as the issue's presence. | Stricter: a fix must now decide the promise. |
+| `run_test.go` | None, but `ignoreUndecided` accepted every undecided fact. | **Weaker, and repaired.** With the new causes, an unread balance or a paused load would have passed every scenario test. `ignoreExplainedWaits` accepts only the two causes that existed before. |
+
+With a lost load process, the balances of the accounts that its rows name hold only within a range, and money that is lost within it goes unseen. The report counts those as `inexact_facts`.
