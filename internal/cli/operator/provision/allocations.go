@@ -53,7 +53,7 @@ func (i *Inventory) readAllocations(spoolDirectory string) (_ []*allocationSpool
 		reader.balances, err = spreadsheet.NewAmountColumn(table, balanceField, spreadsheet.AmountFormat{}, reader.currency)
 	}
 	if err == nil {
-		reader.search, err = reader.currency.StartSearch(table, reader.balances.FieldIndex)
+		reader.search, err = reader.currency.StartSearch(reader.balances)
 		err = errors.Join(err, table.VisitRows(reader.readRow), reader.search.Finish(),
 			table.CheckSplitText(-1), reader.search.CheckTitlesWithoutTotal(reader.balances.FieldIndex))
 		for _, spool := range reader.spools {

@@ -75,7 +75,7 @@ func (r *tableReader) readRows(table *spreadsheet.Table, amountField int, format
 		return err
 	}
 	if r.options.CurrencyColumn == "" && !r.options.SkipsDisplayChecks {
-		r.search, err = r.currency.StartSearch(table, amountField)
+		r.search, err = r.currency.StartSearch(r.amounts)
 	}
 	if err = errors.Join(err, table.VisitRows(r.readRow), table.CheckSplitText(amountField)); r.search != nil {
 		err = errors.Join(err, r.search.Finish())

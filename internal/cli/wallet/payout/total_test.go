@@ -113,3 +113,36 @@ func TestOnlyAllRowsOfOneColumnArePaid(t *testing.T) {
 		}
 	}
 }
+
+func TestTotalInMajorUnitsDoesNotOverrideStatedCents(t *testing.T) {
+	for template, texts := range map[string]string{
+		"%;\nrecipient;amount\n@;1250":                   "All amounts in cents|Beträge in Eurocent|En centimes|Payroll (EUR cents)",
+		"recipient;amount\n@;1250\n%":                    "Amounts in minor units.",
+		"recipient;amount;%\n@;1250;":                    "Amounts in cents",
+		"recipient;amount;Notes\n@;1;by phone\n@;1249;%": "cents|Cents|EUR cents|in cents",
+	} {
+		for text := range strings.SplitSeq(texts, "|") {
+			_, err := readText(t, strings.Replace(template, "%", text, 1), withTotal(minorUnits, 125000))
+			require.ErrorContains(t, err, "it names minor units", text)
+			_, err = readText(t, strings.Replace(template, "%", text, 1), withTotal(minorUnits, 1250))
+			require.NoError(t, err, text)
+		}
+	}
+	_, err := readText(t, "Minor repairs, 5 per cent\nrecipient;amount;Notes\n@;1;minor\n@;1;ten per cent", withTotal(minorUnits, 200))
+	require.NoError(t, err)
+}
+
+func TestNumberFormatOfMajorUnitsIsNeverReadAsMinorUnits(t *testing.T) {
+	for numberFormat, value := range map[string]string{"#,##0.00": "1250", "0": "1250.4", "0 €": "1250"} {
+		sheet := formatTable(formatRow("@", `<c s="1"><v>`+value+`</v></c>`))
+		workbook := testWorkbook{sheets: []string{sheet}, numberFormat: numberFormat}
+		workbook.requireReading(t, withTotal(minorUnits, 1250), "error: no column adds up")
+	}
+}
+
+func TestSymbolOfTheNetworksCurrencyIsAccepted(t *testing.T) {
+	options := majorUnits
+	options.Currency.Code = "SEK"
+	_, err := readText(t, "Lön i svenska kronor\nrecipient;Amount (Kr);unit\n@;1;kr", withTotal(options, 100))
+	require.NoError(t, err)
+}

@@ -13,6 +13,8 @@ import (
 // zeroDashes are what accounting formats display for 0.
 var zeroDashes = []string{"-", "–", "—"}
 
+var errMajorUnits = errors.New("it names minor units, but the amounts are read as major units; correct that text or the total")
+
 // AmountColumn reads one field of a Table as amounts in one format.
 type AmountColumn struct {
 	FieldIndex int
@@ -45,7 +47,7 @@ func (c *AmountColumn) checkHeading(heading string) error {
 	words, checkName := splitHeading(heading), c.checkMajorUnit
 	if slices.ContainsFunc(words, isMinorUnitWord) {
 		if checkName = c.currency.CheckName; c.Format.Decimals > 0 {
-			return errors.New("it names minor units, but the amounts are read as major units; correct the heading or the total")
+			return errMajorUnits
 		}
 	}
 	for index, word := range words {

@@ -32,6 +32,9 @@ var (
 	unitEndPattern = regexp.MustCompile(`[(\[\t,:–—-] *$`)
 	// unitPositionPattern matches the text before a word that is in the position of a unit.
 	unitPositionPattern = regexp.MustCompile(`(?i)(?:(?:^|\PL)(?:in|en|w|i|v|em|` + currencyWordPattern + `)\PL+)$`)
+	// minorUnitPattern matches a cell that is a minor unit, or ends with one in the position of a unit.
+	minorUnitPattern = regexp.MustCompile(`(?i)(?:^|[\t(]|\b[ie]n )(?:(?-i:[A-Z]{3}) )?(?:minor units|` + strings.Join(minorUnitWords[1:], "|") +
+		`)(?:$|[\t).])`)
 	// pageCodePattern matches the formatting codes of a page header.
 	pageCodePattern = regexp.MustCompile(`&(?:"[^"]*"|K[[:xdigit:]+-]{6}|\d+|[A-Z])`)
 	// properNamePattern matches the name of a signer or of a firm, which can also be a currency.
@@ -162,11 +165,14 @@ type CurrencySearch struct {
 	checker *CurrencyChecker
 	table   *Table
 	columns []*otherColumn
+	// isMajorUnit states that the amounts are read in major units, so that a text with a minor unit contradicts them.
+	isMajorUnit bool
 }
 
-// StartSearch checks the name of the sheet, its page header, the titles of table and the heading of amountField.
-func (c *CurrencyChecker) StartSearch(table *Table, amountField int) (*CurrencySearch, error) {
-	search := &CurrencySearch{checker: c, table: table}
+// StartSearch checks the name of the sheet, its page header, the titles of table and the heading of amounts.
+func (c *CurrencyChecker) StartSearch(amounts *AmountColumn) (*CurrencySearch, error) {
+	table, amountField := amounts.table, amounts.FieldIndex
+	search := &CurrencySearch{checker: c, table: table, isMajorUnit: amounts.Format.Decimals > 0}
 	for _, index := range table.listUnreadFields() {
 		heading := getCell(table.header.cells, index)
 		column := &otherColumn{
@@ -190,7 +196,7 @@ func (c *CurrencyChecker) StartSearch(table *Table, amountField int) (*CurrencyS
 		if title.line >= table.header.line {
 			break
 		}
-		if err := c.checkText(getRecordText(title)); err != nil {
+		if err := search.checkNote(getRecordText(title)); err != nil {
 			return search, fmt.Errorf("line %d: %w", title.line, err)
 		}
 	}
@@ -200,17 +206,31 @@ func (c *CurrencyChecker) StartSearch(table *Table, amountField int) (*CurrencyS
 	return search, nil
 }
 
+func (s *CurrencySearch) checkNote(text string) error {
+	return cmp.Or(s.checker.checkText(text), s.checkMinorUnit(text))
+}
+
+// checkMinorUnit finds a total that is the sum of a column of cents, written as major units.
+func (s *CurrencySearch) checkMinorUnit(text string) error {
+	if s.isMajorUnit && minorUnitPattern.MatchString(text) {
+		return errMajorUnits
+	}
+	return nil
+}
+
 // CheckRow checks all the text of a note or a total, and otherwise the cells that only state a currency.
 func (s *CurrencySearch) CheckRow(row Row) error {
 	if !row.HasCell(s.table.isValue) {
-		return s.checker.checkText(getRecordText(row.record))
+		return s.checkNote(getRecordText(row.record))
 	}
 	for _, column := range s.columns {
 		cell := getCell(row.record.cells, column.fieldIndex)
 		if cell == "" || cell == column.lastCell {
 			continue
 		}
-		column.lastCell = cell
+		if column.lastCell = cell; isMinorUnitWord(cell[strings.LastIndexByte(cell, ' ')+1:]) && s.checkMinorUnit(cell) != nil {
+			return fmt.Errorf("column %s: %w", s.table.DescribeField(column.fieldIndex), errMajorUnits)
+		}
 		if err := s.checkCell(column, cell, row.Line); err != nil {
 			return fmt.Errorf("column %s: %w; %s", s.table.DescribeField(column.fieldIndex), err, currencyAdvice)
 		}
@@ -280,7 +300,7 @@ func (s *CurrencySearch) Finish() (err error) {
 			if s.checker.parseStatement(heading) == "" && !statementPattern.MatchString(heading) {
 				continue
 			}
-			if noteErr := s.checker.checkText(heading); noteErr != nil {
+			if noteErr := s.checkNote(heading); noteErr != nil {
 				err = cmp.Or(err, fmt.Errorf("line %d: %w", s.table.header.line, noteErr))
 			}
 		case column.hasOwnCode && !column.isNotes:
