@@ -135,6 +135,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Checking what a payer and a payee are promised](payment-check.md)
 - [Review of what a node accepts from its peers](node-review.md)
 - [Review of the clients and the gateway API](client-review.md)
+- [Review of the clients' checks that changed for version 5](changed-client-checks-of-version-5.md)
 - [Safe defaults of the wallets](wallet-defaults.md)
 - [A repeated command must not pay twice](repeated-commands.md)
 - [Downloading an account's keys over a slow link](key-download-on-slow-links.md)
