@@ -34,6 +34,7 @@ type entryTotal struct {
 type StatementWriter struct {
 	accounts        Accounts
 	currency        protocol.Currency
+	start           time.Time
 	zone            *time.Location
 	spool           *os.File
 	entries         *xmlWriter
@@ -41,8 +42,9 @@ type StatementWriter struct {
 	credits, debits entryTotal
 }
 
-// NewStatementWriter returns a writer for a network with currency, whose dates are in zone. The caller must close it.
-func NewStatementWriter(accounts Accounts, currency protocol.Currency, zone *time.Location) (*StatementWriter, error) {
+// NewStatementWriter returns a writer for a network with currency, whose dates are in zone and not before that of start,
+// which can be zero. The caller must close it.
+func NewStatementWriter(accounts Accounts, currency protocol.Currency, start time.Time, zone *time.Location) (*StatementWriter, error) {
 	currency, err := SelectCurrency(currency)
 	if err != nil {
 		return nil, err
@@ -52,7 +54,17 @@ func NewStatementWriter(accounts Accounts, currency protocol.Currency, zone *tim
 		return nil, err
 	}
 	_ = os.Remove(spool.Name()) // Then a killed process leaves no entries behind. Where an open file cannot be removed, Close does it.
-	return &StatementWriter{accounts: accounts, currency: currency, zone: zone, spool: spool, entries: newXMLWriter(spool)}, nil
+	return &StatementWriter{
+		accounts: accounts, currency: currency, start: start, zone: zone, spool: spool, entries: newXMLWriter(spool),
+	}, nil
+}
+
+// localizeTime keeps the first hour of a period in which daylight saving time ends from falling on the day before it.
+func (s *StatementWriter) localizeTime(instant time.Time) time.Time {
+	if local := instant.In(s.zone); local.Format(time.DateOnly) >= s.start.Format(time.DateOnly) {
+		return local
+	}
+	return instant.In(s.start.Location())
 }
 
 // Close releases the temporary file.
@@ -81,8 +93,8 @@ func (s *StatementWriter) AddEntry(receipt *protocol.Receipt) error {
 	w.writeAmount("Amt", amount, s.currency)
 	w.writeText("CdtDbtInd", indicator)
 	w.writeText("Sts/Cd", "BOOK")
-	w.writeTime("BookgDt/DtTm", receipt.Time.Time().In(s.zone))
-	w.writeText("ValDt/Dt", receipt.Time.Time().In(s.zone).Format(time.DateOnly))
+	w.writeTime("BookgDt/DtTm", s.localizeTime(receipt.Time.Time()))
+	w.writeText("ValDt/Dt", s.localizeTime(receipt.Time.Time()).Format(time.DateOnly))
 	// Importers skip an entry whose AcctSvcrRef they know, and both sides of a transfer to oneself share its transaction.
 	w.writeText("AcctSvcrRef", hex.EncodeToString(receipt.Account.KeyHash[:7])+"-"+strconv.FormatUint(receipt.Sequence, 10))
 	s.writeTransactionCode(receipt)
@@ -162,8 +174,8 @@ func (s *StatementWriter) Finish(output io.Writer, statement Statement, now time
 	w.writeText("Id", messageID)
 	w.writeTime("CreDtTm", now.Truncate(time.Second))
 	w.open("FrToDt")
-	w.writeTime("FrDtTm", start.In(s.zone))
-	w.writeTime("ToDtTm", lastTime.In(s.zone))
+	w.writeTime("FrDtTm", s.localizeTime(start))
+	w.writeTime("ToDtTm", s.localizeTime(lastTime))
 	w.close("FrToDt")
 	s.accounts.writeAccount(w, "Acct", statement.Address, s.currency.Code)
 	s.writeBalance(w, "OPBD", statement.OpeningBalance, start)
@@ -186,7 +198,7 @@ func (s *StatementWriter) writeBalance(w *xmlWriter, code string, balance uint64
 	w.writeText("Tp/CdOrPrtry/Cd", code)
 	w.writeAmount("Amt", balance, s.currency)
 	w.writeText("CdtDbtInd", "CRDT")
-	w.writeText("Dt/Dt", instant.In(s.zone).Format(time.DateOnly))
+	w.writeText("Dt/Dt", s.localizeTime(instant).Format(time.DateOnly))
 	w.close("Bal")
 }
 

@@ -3,6 +3,7 @@ package iso20022_test
 import (
 	"bytes"
 	"encoding/xml"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -29,7 +30,7 @@ func TestStatementBooksEveryChangeAndKeepsReferences(t *testing.T) {
 	accounts, err := iso20022.ReadAccounts(strings.NewReader("iban,address\n" + iban + "," + payee.String()))
 	require.NoError(t, err)
 	start := time.Date(2027, 5, 31, 0, 0, 0, 0, time.FixedZone("", 2*3600))
-	writer, err := iso20022.NewStatementWriter(accounts, protocol.Currency{Code: "EUR", Decimals: 2}, start.Location())
+	writer, err := iso20022.NewStatementWriter(accounts, protocol.Currency{Code: "EUR", Decimals: 2}, start, start.Location())
 	require.NoError(t, err)
 	defer writer.Close()
 	for _, receipt := range []protocol.Receipt{
@@ -65,6 +66,21 @@ func TestStatementBooksEveryChangeAndKeepsReferences(t *testing.T) {
 	require.Contains(t, output.String(), "reason=insufficient_funds")
 
 	require.ErrorContains(t, writer.AddEntry(&protocol.Receipt{Kind: protocol.ReceiptIssued, Amount: protocol.MaxAmount}), "19 digits")
-	_, err = iso20022.NewStatementWriter(accounts, protocol.Currency{Code: "TOKEN"}, time.UTC)
+	_, err = iso20022.NewStatementWriter(accounts, protocol.Currency{Code: "TOKEN"}, start, time.UTC)
 	require.ErrorContains(t, err, "admits 3 letters")
+}
+
+func TestStatementAcrossTheEndOfDaylightSavingTimeKeepsItsDates(t *testing.T) {
+	start := time.Date(2026, 10, 1, 0, 0, 0, 0, time.FixedZone("", 2*3600))
+	end := time.Date(2026, 11, 1, 0, 0, 0, 0, time.FixedZone("", 3600))
+	writer, err := iso20022.NewStatementWriter(iso20022.Accounts{}, protocol.Currency{}, start, end.Location())
+	require.NoError(t, err)
+	defer writer.Close()
+	for _, instant := range []time.Time{start.Add(time.Minute), end.Add(-time.Minute)} {
+		require.NoError(t, writer.AddEntry(&protocol.Receipt{Kind: protocol.ReceiptCredit, Amount: 1, Time: protocol.NewTimestamp(instant)}))
+	}
+	var output strings.Builder
+	require.NoError(t, writer.Finish(&output, iso20022.Statement{Start: start, End: end, ClosingBalance: 2}, end))
+	require.Equal(t, []string{"<Dt>2026-10-01", "<Dt>2026-10-31", "<Dt>2026-10-01", "<Dt>2026-10-31"},
+		regexp.MustCompile(`<Dt>[\d-]+`).FindAllString(output.String(), -1))
 }

@@ -33,8 +33,8 @@ var (
 	// unitPositionPattern matches the text before a word that is in the position of a unit.
 	unitPositionPattern = regexp.MustCompile(`(?i)(?:(?:^|\PL)(?:in|en|w|i|v|em|` + currencyWordPattern + `)\PL+)$`)
 	// minorUnitPattern matches a cell that is a minor unit, or ends with one in the position of a unit.
-	minorUnitPattern = regexp.MustCompile(`(?i)(?:^|[\t(]|\b[ie]n )(?:(?-i:[A-Z]{3}) )?(?:minor units|` + strings.Join(minorUnitWords[1:], "|") +
-		`)(?:$|[\t).])`)
+	minorUnitPattern = regexp.MustCompile(`(?i)(?:^|[\t(]|\b[ie]n )(?:(?-i:[A-Z]{3}) )?(?:minor units|` +
+		strings.Join(minorUnitWords[1:], "|") + `)(?:$|[\t).])`)
 	// pageCodePattern matches the formatting codes of a page header.
 	pageCodePattern = regexp.MustCompile(`&(?:"[^"]*"|K[[:xdigit:]+-]{6}|\d+|[A-Z])`)
 	// properNamePattern matches the name of a signer or of a firm, which can also be a currency.

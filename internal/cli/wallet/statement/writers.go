@@ -37,7 +37,7 @@ func newStatementWriter(output io.Writer, request Request) (statementWriter, err
 	case FormatCamt053:
 		// The dates are those of the zone in which the user has written the period.
 		zone := cmp.Or(request.Period.End, request.Period.Start).Location()
-		writer, err := iso20022.NewStatementWriter(request.Accounts, request.Currency, zone)
+		writer, err := iso20022.NewStatementWriter(request.Accounts, request.Currency, request.Period.Start, zone)
 		return &camtWriter{writer, output, request.Period.Start}, err
 	}
 	return nil, fmt.Errorf("format is %q, expected %q, %q, %q or %q", request.Format, FormatCSV, FormatJSON, FormatXLSX, FormatCamt053)
