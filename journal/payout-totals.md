@@ -38,7 +38,8 @@ The cost is a refusal, which names its flag, for titles such as `Hotel Krone`.
 A second set of 81 model-written files in another currency showed that the hand-written list knew few names outside English: 38 were paid, among them columns of `US-Dollar` and `British Pound`.
 No well-kept Go library has the names of currencies, so a script now writes them from the CLDR data in Node.js, as 90 KB. Whole names count anywhere. A noun counts in the position of a unit, or
 anywhere if it names four currencies or has a case ending. Matching every noun was rejected, because `take`, `slot` and `sum` are among them. Nine of the 81 are still paid: slang, compound words, `DM`,
-tokens' symbols, and a second column with equal amounts in another currency.
+tokens' symbols, and a second column with equal amounts in another currency. Reading 500,000 rows with a column of names took 5.7 to 5.9 s instead of 5.0 to 5.2 s, in three alternating runs
+on two cores of a busy machine.
 
 A batch of 60,000 rows that fc9d777 had begun in the wrong unit and that was killed was refused with a total in the other unit, also under a new name. It resumed without a total on
 an empty host, and paid each row once.
