@@ -77,7 +77,8 @@ func TestStatementAcrossTheEndOfDaylightSavingTimeKeepsItsDates(t *testing.T) {
 	require.NoError(t, err)
 	defer writer.Close()
 	for _, instant := range []time.Time{start.Add(time.Minute), end.Add(-time.Minute)} {
-		require.NoError(t, writer.AddEntry(&protocol.Receipt{Kind: protocol.ReceiptCredit, Amount: 1, Time: protocol.NewTimestamp(instant)}))
+		credit := protocol.Receipt{Kind: protocol.ReceiptCredit, Amount: 1, Time: protocol.NewTimestamp(instant)}
+		require.NoError(t, writer.AddEntry(&credit))
 	}
 	var output strings.Builder
 	require.NoError(t, writer.Finish(&output, iso20022.Statement{Start: start, End: end, ClosingBalance: 2}, end))
