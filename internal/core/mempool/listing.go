@@ -71,11 +71,13 @@ func IsWaitingList(payload []byte) bool { return hasTag(payload, tagWaitingList)
 // Listing is a batch that at least one member lists.
 type Listing struct {
 	BatchReference
-	Holders     []peer.ID // The members that list it without an echo.
-	members     []peer.ID
-	stake       uint64    // Of members.
-	endorsedAt  time.Time // Zero unless it is endorsed.
-	confirmedAt time.Time // Zero unless members are a quorum.
+	Holders    []peer.ID // The members that list it without an echo.
+	members    []peer.ID
+	stake      uint64    // Of members.
+	endorsedAt time.Time // Zero unless it is endorsed.
+	// waitingSince is zero unless members are a quorum. It is when they became one, or ListingDelay before Holders did: with echoes,
+	// the leader may have to search for the only honest holder.
+	waitingSince time.Time
 }
 
 type memberList struct {
@@ -128,11 +130,14 @@ func (p *Pool) BuildWaitingList(now, waitingSince time.Time) (list WaitingList) 
 }
 
 func (p *Pool) isHeldByThird(listed *Listing) bool {
-	var stake uint64
+	return protocol.IntersectsQuorums(p.sumHolderStake(listed), p.listing.totalStake)
+}
+
+func (p *Pool) sumHolderStake(listed *Listing) (stake uint64) {
 	for _, holder := range listed.Holders {
 		stake += p.listing.lists[holder].stake
 	}
-	return protocol.IntersectsQuorums(stake, p.listing.totalStake)
+	return stake
 }
 
 // ApplyWaitingList replaces the list of member, which may be this validator and holds stake of totalStake.
@@ -155,8 +160,11 @@ func (p *Pool) ApplyWaitingList(now time.Time, member peer.ID, list WaitingList,
 		if listed.Holders = deleteID(listed.Holders, member); !batch.IsEcho {
 			listed.Holders = append(listed.Holders, member)
 		}
-		if listed.confirmedAt.IsZero() && protocol.IsQuorum(listed.stake, totalStake) {
-			listed.confirmedAt = now
+		if protocol.IsQuorum(listed.stake, totalStake) {
+			listed.waitingSince = peer.PickEarliest(listed.waitingSince, now)
+			if since := now.Add(-ListingDelay); since.Before(listed.waitingSince) && protocol.IsQuorum(p.sumHolderStake(listed), totalStake) {
+				listed.waitingSince = since
+			}
 		}
 		if listed.endorsedAt.IsZero() && protocol.IntersectsQuorums(listed.stake, totalStake) {
 			listed.endorsedAt, p.listing.unqueued = now, append(p.listing.unqueued, listed)
@@ -178,7 +186,7 @@ func (p *Pool) withdrawList(member peer.ID, isSelected func(BatchReference) bool
 		}
 		listed.members, listed.Holders = deleteID(listed.members, member), deleteID(listed.Holders, member)
 		if listed.stake -= list.stake; !protocol.IsQuorum(listed.stake, p.listing.totalStake) {
-			listed.confirmedAt = time.Time{}
+			listed.waitingSince = time.Time{}
 		}
 		if len(listed.members) == 0 {
 			delete(p.listing.listings, batch.BatchReference)

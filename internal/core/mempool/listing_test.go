@@ -179,7 +179,7 @@ func TestEchoesConfirmABatchAndAreNotAskedForIt(t *testing.T) {
 	require.Equal(t, []peer.ID{{100}, {101}, {102}}, f.ListMissingEndorsed()[0].Holders)
 	require.NoError(t, f.AddFetched(listedAt, peer.ID{100}, payload, isAnyBatch))
 	f.Tick(listedAt)
-	require.Equal(t, startTime, f.GetConfirmedWaitingSince())
+	require.Equal(t, startTime.Add(ListingDelay), f.GetConfirmedWaitingSince())
 }
 
 func FuzzWaitingList(f *testing.F) { codectest.Fuzz(f, new(buildList(protocol.Hash{1}))) }

@@ -19,13 +19,12 @@ func (p *Pool) GetWaitingSince(now time.Time) (earliest time.Time) {
 	return earliest
 }
 
-// GetConfirmedWaitingSince is GetWaitingSince for the batches that a quorum lists, each of which counts as having arrived
-// ListingDelay before that happened.
+// GetConfirmedWaitingSince is GetWaitingSince for the batches that a quorum lists. See Listing.waitingSince.
 func (p *Pool) GetConfirmedWaitingSince() (earliest time.Time) {
 	for _, queue := range p.sources {
 		for _, queued := range queue.entries[:queue.countEndorsed()] {
-			if listed := p.listing.listings[newReference(queue, queued)]; listed != nil && !listed.confirmedAt.IsZero() {
-				earliest = peer.PickEarliest(earliest, peer.PickLatest(listed.confirmedAt.Add(-ListingDelay), queue.servedAt))
+			if listed := p.listing.listings[newReference(queue, queued)]; listed != nil && !listed.waitingSince.IsZero() {
+				earliest = peer.PickEarliest(earliest, peer.PickLatest(listed.waitingSince, queue.servedAt))
 				break
 			}
 		}

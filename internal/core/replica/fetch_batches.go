@@ -10,6 +10,10 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
+// leaderFetchFanout exceeds the faulty members of 25 equal ones. A leader must reach the only honest holder of an endorsed batch in its second
+// attempt, because echoes make that batch due.
+const leaderFetchFanout = 9
+
 type batchFetch struct {
 	missingItem
 	leader peer.ID // The leader whose proposal names the batch.

@@ -29,6 +29,9 @@ func New(random *rand.Rand, fanout int) *Fetcher {
 	return &Fetcher{random: random, fanout: fanout, timeout: MinTimeout}
 }
 
+// SetFanout replaces the fanout of New.
+func (f *Fetcher) SetFanout(fanout int) { f.fanout = fanout }
+
 // Request is the retry state of one missing item. The zero value is due at once.
 type Request struct {
 	asked     []peer.ID // The sources of the current round, in order.

@@ -73,6 +73,7 @@ var definitions = []definition{
 	defineBehavior[falseFence]("false_fence", RoleValidator),
 	defineBehavior[falseComplaints]("false_complaints", RoleValidator),
 	defineBehavior[falseLists]("false_lists", RoleValidator),
+	defineBehavior[falseHolders]("false_holders", RoleValidator|RoleGateway),
 	defineBehavior[probeFlood]("probe_flood", RoleValidator),
 	defineBehavior[lateCredits]("late_credits", RoleValidator),
 	defineBehavior[slowSync]("slow_sync", RoleValidator),

@@ -45,30 +45,22 @@ func TestLivenessCheckNoticesCertificatesWithoutTransfers(t *testing.T) {
 	require.Less(t, w.Now()-s.progress.committedAt, certificationLimit)
 }
 
+func TestFalseHoldersRemoveNoHonestLeader(t *testing.T) {
+	skipIfShort(t)
+	p := drawPlan(5)
+	p.selectBehavior("false_holders")
+	require.Len(t, p.shards[0].stakes, 25)
+	p.faultPeriod = time.Minute
+	requireHonestLeaderStays(t, p, 15*time.Second)
+}
+
 func TestFalseClaimsAndWithheldBatchesRemoveNoHonestLeader(t *testing.T) {
 	for _, name := range []byzantine.Name{"bypass_leader", "oversized_batches", "false_lists", "false_complaints", "demote_leaders"} {
 		t.Run(string(name), func(t *testing.T) {
 			t.Parallel()
 			p := drawPlan(behaviorTestSeed)
 			p.selectBehavior(name)
-			p.shards, p.roundTrip, p.epochDuration = p.shards[:1], 50*time.Millisecond, 24*time.Hour
-			w := newWorld(p, nil)
-			s := w.shards[0]
-			for _, h := range w.hosts {
-				h.installSigner(true)
-				h.startProcess()
-			}
-			s.startLoad()
-			w.RunFor(2 * time.Second)
-			for leader, _ := s.findLeader(); leader.isByzantine(); leader, _ = s.findLeader() {
-				s.removeLeader()
-				w.RunFor(2 * time.Second)
-			}
-			_, expectedTerm := s.findLeader()
-			w.RunFor(6 * time.Second)
-			_, term := s.findLeader()
-			require.Nil(t, w.violation)
-			require.Equal(t, expectedTerm, term)
+			requireHonestLeaderStays(t, p, 6*time.Second)
 		})
 	}
 }
@@ -96,4 +88,25 @@ func TestOnlyVisibleGatewayRemovesNoHonestLeader(t *testing.T) {
 			require.Equal(t, expectedTerm, term)
 		})
 	}
+}
+
+func requireHonestLeaderStays(t *testing.T, p *plan, duration time.Duration) {
+	p.shards, p.roundTrip, p.epochDuration = p.shards[:1], 50*time.Millisecond, 24*time.Hour
+	w := newWorld(p, nil)
+	s := w.shards[0]
+	for _, h := range w.hosts {
+		h.installSigner(true)
+		h.startProcess()
+	}
+	s.startLoad()
+	w.RunFor(2 * time.Second)
+	for leader, _ := s.findLeader(); leader.isByzantine(); leader, _ = s.findLeader() {
+		s.removeLeader()
+		w.RunFor(2 * time.Second)
+	}
+	_, expectedTerm := s.findLeader()
+	w.RunFor(duration)
+	_, term := s.findLeader()
+	require.Nil(t, w.violation)
+	require.Equal(t, expectedTerm, term)
 }
