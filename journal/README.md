@@ -23,6 +23,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [A gateway that reaches no leader](undelivered-batches.md)
 - [Validators that trail the quorum](trailing-validators.md)
 - [Votes clock the leader, and the leader clocks the gateways](self-clocking.md)
+- [Slow members](slow-members.md)
 - [Staking rules that the design left open](staking.md)
 - [Relay: subscriptions by the destination's leaders](relay.md)
 - [Directory: contacts push, everyone pulls, and each shard keeps its own history](directory.md)

@@ -58,4 +58,7 @@ The prototype exceeded 3 s in 4 of 72 simulated cases with slow members. Both ca
 More blocks also outran a member from which faulty leaders withhold them: it failed to keep up in 13 of 28 seeds, against 1 of 24. Its request for the newest block was replaced before it could pass over a silent source, and it then began a snapshot.
 It now also requests the oldest missing block, and takes no snapshot while its tip is under 1 s old: 0 of 12.
 
+An independent review found four faults of the new rules, which are fixed. Unpaid inline batches cost the leader uploads without a limit. False holders with echoes removed honest leaders, and so did one gateway with inline batches.
+The larger reserve broke the 3 s when a needed member restarted just before an epoch change, and so probed twice.
+
 **Not fixed.** A quorum's complaint can remove an honest leader that waits for slow members.

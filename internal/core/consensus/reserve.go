@@ -70,8 +70,12 @@ func (e *Engine) getOwnGrant() time.Duration {
 	return granted
 }
 
-// limitGrant leaves the parts of the reserve that the spare time and the back-off take.
+// limitGrant leaves the parts of the reserve that the spare time and the back-off take. A validator that has not recovered grants
+// little, because an epoch change would repeat its probe, which recoveryAllowance does not cover.
 func (e *Engine) limitGrant(granted time.Duration) time.Duration {
+	if e.recovery.phase != PhaseRecovered {
+		granted = min(granted, BaseGracePeriod)
+	}
 	return max(0, min(granted, e.getFullReserve()-e.getEarnedSpareTime()-e.timing.getBackoff()))
 }
 

@@ -185,3 +185,12 @@ func TestMemberJoinsAThirdThatGrantsTheReserveOncePerWait(t *testing.T) {
 	e.reserve.isUsed = true
 	assert.Zero(t, e.getGrantedReserve())
 }
+
+func TestMemberThatHasNotRecoveredGrantsLittleOfTheReserve(t *testing.T) {
+	_, node := startSingleNode(t)
+	engine := node.engine
+	engine.recovery.phase = PhaseActive
+	assert.Equal(t, BaseGracePeriod, engine.limitGrant(engine.getFullReserve()))
+	engine.recovery.phase = PhaseRecovered
+	assert.Greater(t, engine.limitGrant(engine.getFullReserve()), BaseGracePeriod)
+}
