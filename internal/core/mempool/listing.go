@@ -162,7 +162,8 @@ func (p *Pool) ApplyWaitingList(now time.Time, member peer.ID, list WaitingList,
 		}
 		if protocol.IsQuorum(listed.stake, totalStake) {
 			listed.waitingSince = peer.PickEarliest(listed.waitingSince, now)
-			if since := now.Add(-ListingDelay); since.Before(listed.waitingSince) && protocol.IsQuorum(p.sumHolderStake(listed), totalStake) {
+			since := now.Add(-ListingDelay)
+			if since.Before(listed.waitingSince) && protocol.IsQuorum(p.sumHolderStake(listed), totalStake) {
 				listed.waitingSince = since
 			}
 		}

@@ -10,8 +10,8 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// leaderFetchFanout exceeds the faulty members of 25 equal ones. A leader must reach the only honest holder of an endorsed batch in its second
-// attempt, because echoes make that batch due.
+// leaderFetchFanout exceeds the faulty members of 25 equal ones. A leader must reach the only honest holder of an endorsed batch
+// in its second attempt, because echoes make that batch due.
 const leaderFetchFanout = 9
 
 type batchFetch struct {
