@@ -29,6 +29,10 @@ func TestLongKnownIssueCombinedFaults(t *testing.T) {
 	expectViolation(t, runScenarioFile(t, "combined-committees"), "LIVENESS")
 }
 
+func TestLongKnownIssueNeededSlowMember(t *testing.T) {
+	expectViolation(t, runScenarioFile(t, "slow-needed-member"), "LIVENESS")
+}
+
 // runScenarioFile returns the report of a file in scenarios/, also if the run violates a promise.
 func runScenarioFile(t *testing.T, scenarioName string, flags ...string) *report.Report {
 	directory := t.TempDir()
