@@ -127,6 +127,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [What continuous integration runs, and what it costs](continuous-integration.md)
 - [Running the checks concurrently](concurrent-checks.md)
 - [The simulator](simulator.md)
+- [Review of the core's checks that changed for version 5](changed-checks-of-version-5.md)
 - [Fault runs of version 4 on three cores](fault-runs-of-version-4.md)
 - [Finding rare liveness faults from near misses](near-misses.md)
 - [Generating 548 epochs of history](history.md)

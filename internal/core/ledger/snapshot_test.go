@@ -91,7 +91,7 @@ func checkSamples(t *testing.T, version protocol.FormatVersion) {
 }
 
 func TestEveryAlteredSnapshotByteIsRefusedAndCanBeReplaced(t *testing.T) {
-	for _, version := range sampleVersions[1:] {
+	for _, version := range sampleVersions {
 		checkAlteredSnapshots(t, version)
 	}
 }

@@ -1,0 +1,61 @@
+# Review of the core's checks that changed for version 5
+
+The verdicts are model-labelled. They cover the existing tests, checkers, seeded bugs and scenarios in `internal/core`, `internal/storage`, `internal/verification/simulation` and `scenarios` that changed from fc9d777 to 4fa4098.
+The reviewer wrote only the changes in the last table. "Read" means that the verdict rests on the difference and the code around it.
+
+## Looser, because the product changed
+
+| Check | Finding | Evidence |
+| --- | --- | --- |
+| `TestLeaderThatProposesAsFastAsTheDisksAllowIsReplaced`, now `…Stays` | It asserts the opposite. Nothing bounds the rate of a faulty leader's empty blocks except the quorum's votes. [That costs disk space](self-clocking.md). | Read |
+| `TestValidatorRefusesFinalizedBlockWithInvalidSignature`, now `TestValidatorHaltsAfter…` | The validator commits the forged block and halts afterwards. That needs a quorum beyond the fault model. | Read |
+| `TestBlockIntervalFollowsSizeAndWriteLatency` | Deleted with the intervals. | Read |
+| `TestReturningMemberKeepsMostOfTheReserveForItsRecovery` | It checks the limit of 250 ms only for 9 leaders, since smaller committees may now use more. That broke `LIVENESS` in one new seed. `TestMemberThatHasNotRecoveredGrantsLittleOfTheReserve` covers the fix. | Ran seed 7320350 at 76c8046, with and without the fix |
+| `TestEchoesConfirmABatchAndAreNotAskedForIt` (new in this version) | A batch that needs echoes is due 190 ms later than it first was. | Read |
+
+## Looser in detail
+
+| Check | Finding | Evidence |
+| --- | --- | --- |
+| The relay's harness | Its proposer has no direct stream unless a test asks, so the older tests cover the relayers alone. | Ran them with direct streams: all pass, except five that count relayers, broadcasts or slices |
+| `TestRolledBackShardWaitsForOneGateway` | It first waits for a finalization that the three rolled-back validators have signed. That is the documented condition of the detection. | Ran: it also passes without the wait |
+| `TestNewerFormatVersionIsRefusedAndNotDiscarded` | It uses version 9, and no longer the next one. | Read |
+
+## As strict
+
+| Check | Change | Evidence |
+| --- | --- | --- |
+| `TestNodeThatReturnsInAnotherEpochThanItsShardHalts` | It waits for the ceremony's first block. Without that the node can return during the ceremony, which must then stop. | Ran 16 seeds: that block takes 1.0 to 1.5 s at fc9d777, and 0.9 to 1.4 s now |
+| `TestBlockLogIsSyncedOncePerVote`, the seeded bug "vote without its block" | The block log and its mirror are two jobs. The test requires one of each per vote, and the bug removes both, as before. | Read |
+| The seeded bug "no fsync of the mirror's directory", and those whose files moved | The same bugs in the new text. The runner is parallel and otherwise unchanged. | Read |
+| `TestWriteLatencyShowsASlowDisk`, `TestHasUnverifiedTrustsOnlyVerifiedBatches` | They lose the assertions on the capped latency and on hints, which no longer exist. | Read |
+| `TestFalseClaimsAndWithheldBatchesRemoveNoHonestLeader` | Its body is a shared function. | Read |
+| `TestMemoryLimitLowersTheResidentAccounts`, `TestGenesisBeyondTheMemoryLimitIsRefusedBeforeItIsRead`, `TestFirstBlockAfterAStartReadsEachIncrementOnce` | Their sizes follow the smaller account store. The upper bound on reads is unchanged. | Read |
+| `TestGenesisAllocatesLittleBeyondItsState`, `TestUpdateMatchesARebuiltTree`, the ledger's model, the tests of committed samples | Stricter: 340 instead of 380 bytes, larger trees, paged geneses, and versions 4 and 5. | Read |
+| The simulator's checkers and gateway, the scenarios `stall-phones` and `stall-crowd` | Only imports, comments and the gateway's production wiring changed. The remaining differences of tests follow renamed packages and fields. | Read |
+
+## Changed by the reviewer
+
+| Check | Change | Evidence |
+| --- | --- | --- |
+| `TestEveryAlteredSnapshotByteIsRefusedAndCanBeReplaced` | It had lost the snapshot of version 2, and has it again. | Ran |
+| `TestEntriesShareNoMemoryWithTheirTransactions` (new) | The simulator's transfers have no reference, and no test of the chain or the replica failed if an outbox kept pointers into a reused batch. | Ran, with and without that bug |
+| `TestStalledShardOfAnOldOrderResumesFromSnapshotsWithoutThatOrdersShard` | With faster blocks it destroyed every copy of a notarized block, and the shard rightly stopped. It now empties the disks while the gateway has every block. | Ran: the gateway was at height 538, and a validator stored 540 |
+| The gateway's `TestOutstandingInlineBatchesStayWithinTheirLimit` | It commits between batches, because a feed releases only three per commit. Its assertions are unchanged. | Ran |
+| The behavior `bypass_leader` | In every other second it sends eight times as many batches, marked as inline. | Ran |
+
+## Bugs that the review found
+
+| Bug | Test |
+| --- | --- |
+| One faulty member that fed a gateway could have each transaction broadcast as a batch of its own. | `TestFloodOfFeedMessagesReleasesFewBatchesPerBlock` |
+| A faulty gateway could make the leader upload 64 KiB without fees with every block. | `TestLeaderStopsUploadingInlineBatchesThatPayNoFees` |
+| One faulty gateway removed an honest leader every 3 to 4 s. The inline flag aged its batches, and the members saw no other gateway. | `TestOnlyVisibleGatewayRemovesNoHonestLeader` |
+| Echoes made a batch due that one honest and eight silent members listed. That removed an honest leader in 10 of 17 seeds, against none at fc9d777. | `TestFalseHoldersRemoveNoHonestLeader` |
+| A restarted member granted a faulty leader 1.2 s between two probes of 1 s. | `TestMemberThatHasNotRecoveredGrantsLittleOfTheReserve` |
+| A rollback of all validators was not detected if they held different finalizations of one view. That code is older than this version. | `TestRollbackIsDetectedWhileNoMemberHoldsAFinalizationWithItsOwnSignature` |
+
+The seeds showed only the last two. The others needed adversaries that use the new messages, which no behavior did.
+
+The simulator's batches are too small to be reused, and its downloads rarely defer two finalizations. So 1,000 seeds at e4eceb7 also ran with references in transfers, every batch reused and overwritten at once, runs of 1,500 bytes and two resident blocks.
+None failed. With the overwriting and an outbox that kept its references' pointers, 2 of 16 did.
