@@ -43,7 +43,7 @@ Three alternating runs on 32 otherwise idle AMD EPYC cores, with the data in mem
 | Settled per second of 125,000 offered | 68,881; 87,654; 88,608 | 83,967; 92,417; 87,892 |
 
 **The price is more blocks and slices at low load.** In one pair of runs with 4 shards of 4 at 312/s each, a validator's block log grew by 4.9 MB instead of 2.7 in 20 s, and it took 331 µs per transfer instead of 192.
-Each slice stores its source's certificate. At the union's peak a shard receives an estimated 420 slices a second instead of 120, which would take its [archive](archive.md) from 48 to about 90 GB a day. That was computed and not run.
+Each slice stores its source's certificate. At the union's peak a shard receives about 400 slices a second instead of 120. Generated segments at that rate take its [archive](archive.md) from 38 to 53 GB a day with 3 signatures per certificate, and from 48 to 83 with 17.
 A body hash that covers only a hash of each slice's certificate would remove most of it, and changes the protocol.
 
 ## Why slow-member cases failed

@@ -31,7 +31,8 @@ and executes later in an eighth of its time. An exhaustive model with power loss
 | Four members with 43% | 2.6; 1.1; 2.1 | 5.5; 7.0; 4.0 |
 | Two members with 35% after a stall | 2.3; 2.6; 2.4 | 3.6; 5.5; 6.4 |
 
-Before the last fix below, one run with seven validators and the data in memory had a gap of 1.8 s and settled 17,500/s. The causes of the difference were not separated. Traces of such small networks showed these obstacles:
+Seven validators on a busy machine did better in the first case, in single runs whose rates cover all 14 s. With the data in memory they had gaps of 0.8 and 1.2 s and settled 18,500 and 18,700/s, and on a disk 1.8 s and 14,400/s.
+What else 25 validators add was not separated. Traces of the small networks showed these obstacles:
 
 - **Durability costs what the prototype saved.** Decoding batches, building and writing each block twice, and garbage collection take most of 8% of a core. At 70 blocks a second the member does not even store in time.
 - A block of 12,288 transfers holds its event loop for 250 ms when it is executed. The term then times out.

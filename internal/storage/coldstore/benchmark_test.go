@@ -26,7 +26,8 @@ type traffic struct {
 	shardCount, signerCount int
 }
 
-const sliceInterval = 120 * time.Millisecond
+// sliceInterval is the mean time between the blocks that have an entry for one destination, at 35 entries and 55 blocks a second.
+const sliceInterval = 38 * time.Millisecond
 
 // trafficBuilder executes transfers with random signatures, which no state verifies.
 type trafficBuilder struct {
@@ -160,7 +161,7 @@ func (b *trafficBuilder) appendBlocks(t testing.TB) *ledgertest.Chain {
 func BenchmarkSegment(b *testing.B) {
 	saturated := traffic{blockCount: 16, blockTransfers: 4096, blockInterval: 34 * time.Millisecond, shardCount: 1, signerCount: 3}
 	b.Run("saturated", func(b *testing.B) { benchmarkSegment(b, saturated) })
-	peak := traffic{blockCount: 1024, blockTransfers: 39, blockInterval: 25 * time.Millisecond, shardCount: 16}
+	peak := traffic{blockCount: 1024, blockTransfers: 28, blockInterval: 18 * time.Millisecond, shardCount: 16}
 	for _, peak.signerCount = range []int{3, 17} {
 		b.Run(fmt.Sprintf("peak-%d-signers", peak.signerCount), func(b *testing.B) { benchmarkSegment(b, peak) })
 	}
