@@ -27,7 +27,9 @@ const (
 	// streamWaitTimeout is the longest time for which a connection stops reading because its source has used up its share.
 	streamWaitTimeout = 2 * time.Second
 
-	frameHeaderBytes, windowIncrementBytes = 9, 4
+	frameHeaderBytes = 9
+	// frameValueBytes is the payload of a WINDOW_UPDATE, which is its increment, and of a RST_STREAM, which is its error code.
+	frameValueBytes = 4
 	// cleartextProtocol is the key under which net/http passes on a cleartext HTTP/2 connection, after it has read the preface.
 	cleartextProtocol = "unencrypted_http2"
 )
@@ -66,9 +68,8 @@ type streamMeter struct {
 	connection    *Connection
 	input, output frameScanner
 
-	mutex        sync.Mutex
-	lastStreamID uint32
-	headerBytes  map[uint32]int // By open stream.
+	mutex       sync.Mutex
+	headerBytes map[uint32]int // By open stream.
 	// The charge is the sum of streamCharge and unreadBytes, without the claimed streams.
 	streamCharge, unreadBytes, claimCount int
 	lease                                 *fairshare.Lease // Nil up to freeStreamBytes.
@@ -163,14 +164,13 @@ func (m *streamMeter) Write(data []byte) (int, error) {
 func (m *streamMeter) recordClientFrame(frame http2.FrameHeader, _ uint32) {
 	switch frame.Type {
 	case http2.FrameHeaders, http2.FrameContinuation:
-		if frame.StreamID > m.lastStreamID {
-			m.lastStreamID, m.headerBytes[frame.StreamID] = frame.StreamID, 0
+		// Stream IDs need not rise, because the server does not record that of a malformed header.
+		if _, isOpen := m.headerBytes[frame.StreamID]; !isOpen {
 			m.streamCharge += computeStreamCharge(0)
 		}
-		if previous, isOpen := m.headerBytes[frame.StreamID]; isOpen {
-			m.headerBytes[frame.StreamID] += int(frame.Length)
-			m.streamCharge += computeStreamCharge(previous+int(frame.Length)) - computeStreamCharge(previous)
-		}
+		previous := m.headerBytes[frame.StreamID]
+		m.headerBytes[frame.StreamID] += int(frame.Length)
+		m.streamCharge += computeStreamCharge(previous+int(frame.Length)) - computeStreamCharge(previous)
 	case http2.FrameData:
 		m.unreadBytes += int(frame.Length)
 	case http2.FrameRSTStream:
@@ -179,15 +179,16 @@ func (m *streamMeter) recordClientFrame(frame http2.FrameHeader, _ uint32) {
 	}
 }
 
-func (m *streamMeter) recordServerFrame(frame http2.FrameHeader, windowIncrement uint32) {
+func (m *streamMeter) recordServerFrame(frame http2.FrameHeader, value uint32) {
 	switch {
-	case frame.Type == http2.FrameRSTStream,
+	// A protocol error releases nothing, because it can refer to a frame from before the HEADERS that has opened the stream.
+	case frame.Type == http2.FrameRSTStream && http2.ErrCode(value) != http2.ErrCodeProtocol,
 		frame.Type == http2.FrameHeaders && frame.Flags.Has(http2.FlagHeadersEndStream),
 		frame.Type == http2.FrameData && frame.Flags.Has(http2.FlagDataEndStream):
 		m.closeStream(frame.StreamID)
 	case frame.Type == http2.FrameWindowUpdate && frame.StreamID == 0:
 		// The first update enlarges the window, and every later one returns consumed bytes.
-		m.unreadBytes = max(0, m.unreadBytes-int(windowIncrement))
+		m.unreadBytes = max(0, m.unreadBytes-int(value))
 	}
 }
 
@@ -228,12 +229,12 @@ func (m *streamMeter) releaseLease() {
 // frameScanner finds the frames in one direction of a connection, however its bytes are divided.
 type frameScanner struct {
 	skippedBytes int // The rest of the current frame.
-	prefix       [frameHeaderBytes + windowIncrementBytes]byte
+	prefix       [frameHeaderBytes + frameValueBytes]byte
 	prefixBytes  int
 }
 
-// scanFrames calls visit as soon as a frame's header has arrived, or the increment of a WINDOW_UPDATE.
-func (s *frameScanner) scanFrames(data []byte, visit func(frame http2.FrameHeader, windowIncrement uint32)) {
+// scanFrames calls visit as soon as a frame's header has arrived, or the value of a WINDOW_UPDATE or RST_STREAM.
+func (s *frameScanner) scanFrames(data []byte, visit func(frame http2.FrameHeader, value uint32)) {
 	for len(data) > 0 {
 		if s.skippedBytes > 0 {
 			count := min(s.skippedBytes, len(data))
@@ -248,7 +249,8 @@ func (s *frameScanner) scanFrames(data []byte, visit func(frame http2.FrameHeade
 			Length: binary.BigEndian.Uint32(s.prefix[:]) >> 8, Type: http2.FrameType(s.prefix[3]), Flags: http2.Flags(s.prefix[4]),
 			StreamID: binary.BigEndian.Uint32(s.prefix[5:]) &^ (1 << 31),
 		}
-		if frame.Type == http2.FrameWindowUpdate && frame.Length == windowIncrementBytes && s.prefixBytes < len(s.prefix) {
+		hasValue := frame.Type == http2.FrameWindowUpdate || frame.Type == http2.FrameRSTStream
+		if hasValue && frame.Length == frameValueBytes && s.prefixBytes < len(s.prefix) {
 			continue
 		}
 		s.skippedBytes, s.prefixBytes = frameHeaderBytes+int(frame.Length)-s.prefixBytes, 0

@@ -101,6 +101,42 @@ func TestBlockedStreamsDoNotExhaustAServer(t *testing.T) {
 	}
 }
 
+// TestStreamErrorsHideNoStreamFromTheMeter precedes each request by a frame that the server rejects without recording its stream ID.
+func TestStreamErrorsHideNoStreamFromTheMeter(t *testing.T) {
+	const streamCount = 100
+	const malformedFields = validFields + "\x00\x01A\x01b" // A field's name must be in lowercase.
+	writeRequest := func(framer *http2.Framer, streamID uint32, fields string) error {
+		return framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: []byte(fields), EndHeaders: true, EndStream: true})
+	}
+	for name, writeRejected := range map[string]func(*http2.Framer, uint32) error{
+		"highest ID": func(framer *http2.Framer, _ uint32) error { return writeRequest(framer, 1<<31-1, malformedFields) },
+		"same ID": func(framer *http2.Framer, streamID uint32) error {
+			return writeRequest(framer, streamID, malformedFields)
+		},
+		"zero increment": func(framer *http2.Framer, streamID uint32) error { return framer.WriteWindowUpdate(streamID, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := startHTTP2Server(t, func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
+			connection := server.sendFrom(1, encodeStreams(t, "", 0, 0))
+			framer := http2.NewFramer(connection, connection)
+			framer.AllowIllegalWrites = true
+			for index := range uint32(streamCount) {
+				require.NoError(t, writeRejected(framer, 2*index+1))
+				require.NoError(t, writeRequest(framer, 2*index+1, validFields))
+			}
+			require.NoError(t, framer.WritePing(false, [8]byte{}))
+			for resetCount, isAcknowledged := 0, false; resetCount < streamCount || !isAcknowledged; {
+				frame, err := framer.ReadFrame()
+				require.NoError(t, err)
+				if isAcknowledged = isAcknowledged || frame.Header().Type == http2.FramePing; frame.Header().Type == http2.FrameRSTStream {
+					resetCount++
+				}
+			}
+			require.GreaterOrEqual(t, server.listener.streamPool.GetUsage(), int64(streamCount*streamBytes-freeStreamBytes))
+		})
+	}
+}
+
 func TestUnreadBodiesAreCharged(t *testing.T) {
 	const streamCount, bodyBytes = 4, 15 << 10
 	server := startHTTP2Server(t, func(_ http.ResponseWriter, request *http.Request) {
@@ -154,7 +190,7 @@ func TestScannerFindsFramesInAnyDivision(t *testing.T) {
 		for _, size := range rapid.SliceOf(rapid.Uint32Range(0, 20)).Draw(t, "sizes") {
 			if size%2 == 1 {
 				require.NoError(t, framer.WriteWindowUpdate(0, size))
-				expected = append(expected, visit{0, windowIncrementBytes, size})
+				expected = append(expected, visit{0, frameValueBytes, size})
 			} else {
 				require.NoError(t, framer.WriteData(size+1, false, make([]byte, size)))
 				expected = append(expected, visit{size + 1, size, 0})
