@@ -33,6 +33,8 @@ const (
 	fragmentBytes       = PacketBytes - headerBytes - sealBytes - fragmentHeaderBytes
 	// maxPartialReplies bounds the replies of which an Assembler holds fragments.
 	maxPartialReplies = 4
+	// maxCompletedReplies bounds the serial numbers that an Assembler remembers. An exchange in a stall gets that many replies in two hours.
+	maxCompletedReplies = 1024
 )
 
 // The first byte of a datagram.
@@ -157,9 +159,10 @@ func SealReply(key *Key, id *ExchangeID, reply *Reply) ([]byte, error) {
 
 // Assembler authenticates the datagrams of one exchange, and joins them into replies.
 type Assembler struct {
-	id      ExchangeID
-	aead    cipher.AEAD
-	partial []*partialReply // Oldest first.
+	id        ExchangeID
+	aead      cipher.AEAD
+	partial   []*partialReply     // Oldest first.
+	completed [][serialBytes]byte // The serial numbers of the returned replies, oldest first.
 }
 
 type partialReply struct {
@@ -172,6 +175,7 @@ type partialReply struct {
 func NewAssembler(key *Key, id ExchangeID) *Assembler { return &Assembler{id: id, aead: key.NewAEAD()} }
 
 // AddPacket returns the reply that packet completes, or nil if fragments are missing. A datagram can arrive in any order, and repeatedly.
+// One of a reply that it has returned is invalid, because an observer could otherwise replay it as a sign that the gateway still replies.
 func (a *Assembler) AddPacket(packet []byte) (*Reply, error) {
 	switch {
 	case len(packet) < headerBytes || len(packet) > PacketBytes || ExchangeID(packet[1:]) != a.id:
@@ -184,7 +188,7 @@ func (a *Assembler) AddPacket(packet []byte) (*Reply, error) {
 		return nil, ErrInvalid
 	}
 	index, count := int(plaintext[serialBytes]), int(plaintext[serialBytes+1])
-	if index >= count || count > maxFragments {
+	if index >= count || count > maxFragments || slices.Contains(a.completed, [serialBytes]byte(plaintext)) {
 		return nil, ErrInvalid
 	}
 	partial := a.findPartial([serialBytes]byte(plaintext), count)
@@ -199,6 +203,7 @@ func (a *Assembler) AddPacket(packet []byte) (*Reply, error) {
 		return nil, nil //nolint:nilnil // Fragments are missing.
 	}
 	a.partial = slices.DeleteFunc(a.partial, func(other *partialReply) bool { return other == partial })
+	a.completed = append(a.completed[max(0, len(a.completed)+1-maxCompletedReplies):], partial.serial)
 	reply := &Reply{}
 	if err := codec.Decode(bytes.Join(partial.fragments, nil), reply); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)

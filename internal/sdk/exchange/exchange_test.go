@@ -131,6 +131,21 @@ func TestGatewayCannotKeepAClientSendingWithoutDelay(t *testing.T) {
 	}
 }
 
+func TestReplayedReplyPostponesNeitherRequestsNorTheTimeout(t *testing.T) {
+	f := newFixture(t)
+	captured := f.sealReply(datagram.Reply{Stage: datagram.StageWaiting})[0]
+	for end := f.now.Add(time.Minute); f.now.Before(end); f.now = f.now.Add(100 * time.Millisecond) {
+		_, err := f.HandlePacket(f.now, captured)
+		require.NoError(t, err)
+		if _, err = f.Tick(f.now); err != nil {
+			require.ErrorIs(t, err, ErrTimeout)
+			require.EqualValues(t, 1+maxUnansweredCount, f.request.Counter)
+			return
+		}
+	}
+	require.Fail(t, "the exchange has no timeout", "it has sent %d requests in a minute", f.request.Counter)
+}
+
 func TestOnlyARejectionOfThisExchangeEndsIt(t *testing.T) {
 	f := newFixture(t)
 	for _, packet := range [][]byte{nil, []byte("noise"), datagram.FormatRejection(&datagram.ExchangeID{})} {
