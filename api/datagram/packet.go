@@ -33,7 +33,7 @@ const (
 	fragmentBytes       = PacketBytes - headerBytes - sealBytes - fragmentHeaderBytes
 	// maxPartialReplies bounds the replies of which an Assembler holds fragments.
 	maxPartialReplies = 4
-	// maxCompletedReplies bounds the serial numbers that an Assembler remembers. An exchange in a stall gets that many replies in two hours.
+	// maxCompletedReplies bounds the serial numbers that an Assembler remembers. They cover two hours of a stall.
 	maxCompletedReplies = 1024
 )
 
@@ -175,7 +175,7 @@ type partialReply struct {
 func NewAssembler(key *Key, id ExchangeID) *Assembler { return &Assembler{id: id, aead: key.NewAEAD()} }
 
 // AddPacket returns the reply that packet completes, or nil if fragments are missing. A datagram can arrive in any order, and repeatedly.
-// One of a reply that it has returned is invalid, because an observer could otherwise replay it as a sign that the gateway still replies.
+// One of a completed reply is invalid, because an observer could replay it as a sign that the gateway still replies.
 func (a *Assembler) AddPacket(packet []byte) (*Reply, error) {
 	switch {
 	case len(packet) < headerBytes || len(packet) > PacketBytes || ExchangeID(packet[1:]) != a.id:

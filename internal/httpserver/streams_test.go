@@ -106,7 +106,9 @@ func TestStreamErrorsHideNoStreamFromTheMeter(t *testing.T) {
 	const streamCount = 100
 	const malformedFields = validFields + "\x00\x01A\x01b" // A field's name must be in lowercase.
 	writeRequest := func(framer *http2.Framer, streamID uint32, fields string) error {
-		return framer.WriteHeaders(http2.HeadersFrameParam{StreamID: streamID, BlockFragment: []byte(fields), EndHeaders: true, EndStream: true})
+		return framer.WriteHeaders(http2.HeadersFrameParam{
+			StreamID: streamID, BlockFragment: []byte(fields), EndHeaders: true, EndStream: true,
+		})
 	}
 	for name, writeRejected := range map[string]func(*http2.Framer, uint32) error{
 		"highest ID": func(framer *http2.Framer, _ uint32) error { return writeRequest(framer, 1<<31-1, malformedFields) },
@@ -128,7 +130,8 @@ func TestStreamErrorsHideNoStreamFromTheMeter(t *testing.T) {
 			for resetCount, isAcknowledged := 0, false; resetCount < streamCount || !isAcknowledged; {
 				frame, err := framer.ReadFrame()
 				require.NoError(t, err)
-				if isAcknowledged = isAcknowledged || frame.Header().Type == http2.FramePing; frame.Header().Type == http2.FrameRSTStream {
+				isAcknowledged = isAcknowledged || frame.Header().Type == http2.FramePing
+				if frame.Header().Type == http2.FrameRSTStream {
 					resetCount++
 				}
 			}
