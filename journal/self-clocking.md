@@ -61,4 +61,5 @@ It now also requests the oldest missing block, and takes no snapshot while its t
 An independent review found four faults of the new rules, which are fixed. Unpaid inline batches cost the leader uploads without a limit. False holders with echoes removed honest leaders, and so did one gateway with inline batches.
 The larger reserve broke the 3 s when a needed member restarted just before an epoch change, and so probed twice.
 
-**Not fixed.** A quorum's complaint can remove an honest leader that waits for slow members.
+**Not fixed.** A quorum's complaint can remove an honest leader that waits for slow members. Seed 711371 stalls at 94a4507, without a fork: a node that a restart order names as lost returns just as the shard passes
+the order's closing block. It halts, but the others learn of their forgotten votes in the next epoch, and the simulator's further orders then wait for a node in vain.
