@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/chain/chaintest"
@@ -119,4 +120,49 @@ func TestRetentionKeepsUncheckedBlocks(t *testing.T) {
 	require.Zero(t, node.CountUncheckedBlocks())
 	require.Greater(t, node.GetFirstHeight(), uint64(14))
 	require.NoError(t, node.Err())
+}
+
+// The power fails at any write, beside checkpoints, deferred finalizations and signature checks.
+func TestNoCrashHidesAForgery(t *testing.T) {
+	const forgedHeight = 20
+	reference := newReference(t)
+	appendSignedBlocks(reference, forgedHeight-1)
+	chaintest.AppendTransfers(reference, 0, 3)
+	appendSignedBlocks(reference, 20)
+	tipHeight := uint64(len(reference.Results) - 1)
+	rapid.Check(t, func(t *rapid.T) {
+		node := chaintest.NewNode(t, reference, chain.Config{Limits: chain.Limits{CheckpointBlocks: 4, SegmentBytes: 4 << 10}})
+		storeBlocks := func(count uint64, isDeferred bool) {
+			lastHeight := min(node.FindHighestStoredHeight()+count, tipHeight)
+			for height := node.GetHeight() + 1; height <= lastHeight; height++ {
+				_ = node.ImportCertified(reference.Results[height].Block) // It fails once the chain has halted.
+			}
+			if lastHeight > node.GetHeight() {
+				applyFinalization := node.Finalize
+				if isDeferred {
+					applyFinalization = node.DeferFinalization
+				}
+				_ = applyFinalization(node.Now, &reference.CertifyHeight(lastHeight).Certificate)
+			}
+		}
+		for range 4 {
+			node.Disk.FailAfter(rapid.IntRange(0, 150).Draw(t, "writeCount"))
+			for step := 0; step < 30 && !node.Disk.HasFailed(); step++ {
+				storeBlocks(rapid.Uint64Range(0, 3).Draw(t, "blockCount"), rapid.Bool().Draw(t, "isDeferred"))
+				node.Maintain(node.Now)
+				node.Now = node.Now.Add(300 * time.Millisecond)
+				for range rapid.IntRange(0, 3).Draw(t, "jobCount") {
+					node.Executor.RunNext(node.Now)
+				}
+			}
+			unsyncedPercent := rapid.SampledFrom([]int{0, 50, 100}).Draw(t, "unsyncedPercent")
+			node = node.OpenDisk(node.Disk.Crash(unsyncedPercent, rapid.Uint64().Draw(t, "seed")))
+		}
+		for range 5 {
+			storeBlocks(tipHeight, false)
+			node.Now = node.Now.Add(3 * time.Second)
+			node.RunJobs()
+		}
+		require.ErrorContains(t, node.Err(), "forged transaction at height 20")
+	})
 }
