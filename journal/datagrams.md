@@ -42,7 +42,8 @@ A quiet 32-core machine, 25 validators, one-core gateways, 1,560 payments/s from
 | 35822259, browsers | 3 | 1,447, 1,452, 1,453 | 270, 270, 270 |
 | 35822259, first contacts that also read the fee and their keys | 3 | 2,061, 2,100, 2,093 | 669, 625, 669 |
 
-**The goal of a fifth is missed: it is a third.** Browsers became dearer although their path is unchanged, so we attribute about 0.2 cores per gateway to the higher block rate of the new agreement.
+**The goal of a fifth is missed: it is a third.** Browsers became dearer although their path is unchanged, so about 0.2 cores per gateway go to the higher block rate of the new agreement.
+In a profile of c092c01c at 292 µs, verifying blocks took 0.68 s and the event loop 0.45 s, against 0.86 s for reading and sending all datagrams.
 On a shared machine that made fewer blocks, a returning phone cost 154 µs in one run. A waiting transfer takes 1,980 bytes with its entry of the pool, a credit 1,237 and a watch 699.
 
 ## Floods
@@ -57,6 +58,20 @@ Single runs on a shared machine, with a one-core gateway and a flood of 5 s from
 | One replayed datagram, 210,000 | 1,560 | 40, 662 |
 
 The rule is suspended while the shard makes no blocks, because a mobile network then has no results. A flood in a stall, or from thousands of addresses' tickets, still sends phones to HTTPS.
+
+## Misses
+
+Single runs of c092c01c. The host of the 32-core machine withheld much of its CPU time during them.
+
+| Case | Result |
+| --- | --- |
+| `stall-phones.toml` with three gateways, epochs of 30 s and the default mix of phones | All 34,890 settled. At least one waited 7 s after the quorum's return, and 3,757 checks of `LIVENESS` failed. It was 25 s before. We did not separate the kinds of phones. |
+| 100,000 returning phones wait for 100 s at three one-core gateways | No result: the run hit its time limit while the machine waited 1,957 core-seconds for its host. Each phone needs two handshakes for its witnesses' tickets, about 2 ms of the gateways' time. |
+| One of three gateways has a fifth of a core, at 2,000/s | A p99 of 1,018 ms. A phone that pays once cannot have learned to avoid it. |
+| Ten times the 400/s that a tenth of a core serves (`phones-overload.toml`, a shared machine) | 56 to 350 settle per second, 164 on average |
+
+In the last case HTTPS took 43% of the gateway's time and datagrams 24%, because every unanswered phone tries a handshake. And the kernel's queue of 3,600 datagrams is first in, first out, so at this speed
+a request is seconds old when it is read. The next steps are to discard requests by their kernel timestamp, and to reply to an excess one with a delay, so that its phone does not take an overload for blocked UDP.
 
 ## What stays
 

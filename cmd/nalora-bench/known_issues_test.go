@@ -25,6 +25,15 @@ func TestLongKnownIssuePhonesAfterStall(t *testing.T) {
 	expectViolation(t, result, "LIVENESS")
 }
 
+func TestLongKnownIssuePhoneOverload(t *testing.T) {
+	const capacity, firstSecond, endSecond = 400, 2, 7
+	var settledCount float64
+	for _, point := range runScenarioFile(t, "phones-overload").Timeline[firstSecond:endSecond] {
+		settledCount += float64(point.SettledPerSecond)
+	}
+	assert.GreaterOrEqual(knownissue.ExpectFailure(t), settledCount/(endSecond-firstSecond), 0.9*capacity)
+}
+
 func TestLongKnownIssueCombinedFaults(t *testing.T) {
 	expectViolation(t, runScenarioFile(t, "combined-committees"), "LIVENESS")
 }
