@@ -65,7 +65,7 @@ Single runs of c092c01c. The host of the 32-core machine withheld much of its CP
 
 | Case | Result |
 | --- | --- |
-| `stall-phones.toml` with three gateways, epochs of 30 s and the default mix of phones | All 34,890 settled. At least one waited 7 s after the quorum's return, and 3,757 checks of `LIVENESS` failed. It was 25 s before. We did not separate the kinds of phones. |
+| `stall-phones.toml` with three gateways, epochs of 30 s and the default mix of phones | All 34,890 settled. The last came at least 9 s after the quorum's return, and 3,757 checks of `LIVENESS` failed. It was 25 s before. We did not separate the kinds of phones. |
 | 100,000 returning phones wait for 100 s at three one-core gateways | No result: the run hit its time limit while the machine waited 1,957 core-seconds for its host. Each phone needs two handshakes for its witnesses' tickets, about 2 ms of the gateways' time. |
 | One of three gateways has a fifth of a core, at 2,000/s | A p99 of 1,018 ms. A phone that pays once cannot have learned to avoid it. |
 | Ten times the 400/s that a tenth of a core serves (`phones-overload.toml`, a shared machine) | 56 to 350 settle per second, 164 on average |
