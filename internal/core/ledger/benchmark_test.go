@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -137,4 +138,36 @@ func measureLiveHeap() uint64 {
 	runtime.GC()
 	runtime.ReadMemStats(&statistics)
 	return statistics.HeapAlloc
+}
+
+// BenchmarkOrders reports the time to execute one order of protocol.MaxQuorumKeys approvals in a block of the most orders.
+func BenchmarkOrders(b *testing.B) {
+	const orderCount = protocol.MaxBlockStakingOperations
+	chain := ledgertest.NewNetwork(ledgertest.Options{AccountCount: 1 + orderCount}).NewChain(b, 0)
+	chain.State.SetCoreCount(runtime.GOMAXPROCS(0))
+	var setups, payments protocol.Body
+	for index := 1; index <= orderCount; index++ {
+		account, quorum := chain.GetAccount(index), protocol.Union{Threshold: protocol.MaxQuorumKeys}
+		content := protocol.OrderContent{Network: chain.Network.ID, Account: account.Address, Nonce: 2, ValidUntil: protocol.MaxBlockTime}
+		setup, payment := &protocol.Order{OrderContent: content}, &protocol.Order{OrderContent: content}
+		payment.SetOperation(protocol.Operation{Kind: protocol.KindTransfer, Amount: 1})
+		for number := range protocol.MaxQuorumKeys {
+			key := chain.Network.DeriveKey(fmt.Sprint("approver ", index, " ", number))
+			quorum.Keys = append(quorum.Keys, key.PublicKey())
+			payment.Approve(key)
+		}
+		setup.Nonce = 1
+		setup.SetOperation(protocol.NewSetQuorumOperation(protocol.QuorumSettings{Quorum: quorum}))
+		setup.Approve(account.Key)
+		setups.Transactions = append(setups.Transactions, chain.SignOperation(chain.GetAccount(0), protocol.NewOrderOperation(setup)))
+		payments.Transactions = append(payments.Transactions, chain.SignOperation(chain.GetAccount(0), protocol.NewOrderOperation(payment)))
+	}
+	chain.AppendBlock(setups)
+	for b.Loop() {
+		result, err := chain.State.Execute(chain.State.Head().Header.Time+1, &payments)
+		require.NoError(b, err)
+		require.GreaterOrEqual(b, len(result.Receipts), 3*orderCount)
+		chain.State.Rollback()
+	}
+	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*orderCount), "µs/order")
 }
