@@ -47,9 +47,9 @@ func (c *Chain) limitResidents() {
 	c.state.SetResidentLimit(min(c.config.Limits.ResidentAccounts, max(sharedLimit/2, sharedLimit-c.countServedRecords()/2)))
 }
 
-// isGenesisPaged reports whether the state reads from genesisScratch. No increment frees its modified records until the first
-// snapshot is complete, so those get most of the memory of the resident accounts.
-func (c *Chain) isGenesisPaged() bool { return c.genesisScratch != nil && c.accounts == nil }
+// isGenesisPaged reports whether the state has started from genesisScratch, and its first snapshot or the increment after
+// it is unfinished. Nothing else frees its modified records, so those get most of the memory of the resident accounts.
+func (c *Chain) isGenesisPaged() bool { return c.genesisScratch != nil }
 
 func (c *Chain) getPinnedLimit() int {
 	if c.isGenesisPaged() {
@@ -109,7 +109,7 @@ func (c *Chain) advancePreload(now time.Time) {
 	if !m.preload.isIdle(now) {
 		return
 	}
-	if c.genesisScratch != nil && c.accounts != nil && len(c.served) == 0 {
+	if c.isGenesisPaged() && c.accounts != nil && len(c.served) == 0 && c.countPinnedRecords() <= c.checkpoints.GetPinnedLimit()/2 {
 		c.genesisScratch.Delete()
 		c.genesisScratch = nil
 	}
