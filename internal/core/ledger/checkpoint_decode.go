@@ -21,6 +21,22 @@ type checkpointDecoder struct {
 	keySegments map[protocol.Hash][]byte // The encodings of those that newest names, by hash.
 }
 
+// CountCheckpointAccounts returns the number of accounts at header. It depends on the layout, which only the checkpoint's last manifest
+// states. Errors wrap ErrInvalidSnapshot.
+func CountCheckpointAccounts(header *protocol.Header, encodedManifest []byte) (uint64, error) {
+	decoder := checkpointDecoder{header: *header}
+	decoded, err := decoder.decodeManifest(encodedManifest)
+	if err != nil {
+		return 0, decoder.wrapError(err)
+	}
+	return uint64(max(0, decoded.version.CountRecords()-1)), nil
+}
+
+func (d *checkpointDecoder) decodeManifest(record []byte) (*manifest, error) {
+	decoded := &manifest{version: Version{Header: d.header}}
+	return decoded, codec.Decode(record, decoded)
+}
+
 func hasDomain(record []byte, tag codec.Tag) bool {
 	return bytes.HasPrefix(record, tag.AppendEncoding(nil)[:3])
 }

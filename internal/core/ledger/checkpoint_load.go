@@ -62,11 +62,6 @@ func (l *CheckpointLoader) AddIncrementRecord(record []byte) error {
 	return nil
 }
 
-func (l *CheckpointLoader) decodeManifest(record []byte) (*manifest, error) {
-	decoded := &manifest{version: Version{Header: l.header}}
-	return decoded, codec.Decode(record, decoded)
-}
-
 // beginSnapshot decodes the snapshot's manifest, sizes the state by the newest one, and distributes the increments among the spans.
 func (l *CheckpointLoader) beginSnapshot(record []byte) (err error) {
 	if l.snapshot, err = l.decodeManifest(record); err != nil {

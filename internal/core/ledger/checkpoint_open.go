@@ -51,8 +51,8 @@ func NewCheckpointOpener(
 		return nil, err
 	}
 	o := &CheckpointOpener{checkpointDecoder: checkpointDecoder{genesis: genesis, header: *trustedHeader}, table: NewPageTable(storage)}
-	newest := &manifest{version: Version{Header: o.header}}
-	if err := codec.Decode(encodedManifest, newest); err != nil {
+	newest, err := o.decodeManifest(encodedManifest)
+	if err != nil {
 		return nil, o.wrapError(err)
 	}
 	o.setNewestManifest(newest)

@@ -64,6 +64,17 @@ func TestVersion1EndsWithTheFirstBlockOfVersion2(t *testing.T) {
 	require.Empty(t, chain.AppendTransactions(chain.SignTransfer(chain.GetAccount(1), chain.GetAccount(2).Address, 1)).Skipped)
 }
 
+func TestNoEarlierVersionFollowsABlockOfVersion5(t *testing.T) {
+	chain, _ := newChains(t, ledgertest.Options{})
+	chain.AppendTransactions()
+	for _, state := range []*ledger.State{chain.State, restoreSnapshot(t, chain.Network.Genesis, chain.State.Snapshot())} {
+		for version := protocol.Version1; version < protocol.Version5; version++ {
+			_, err := state.Execute(state.Head().Header.Time+1, &protocol.Body{Version: version})
+			require.ErrorIs(t, err, ledger.ErrInvalidBlock, "version %d", version)
+		}
+	}
+}
+
 func TestSliceOfVersion1IsCreditedInVersion2(t *testing.T) {
 	source, destination := newChains(t, ledgertest.Options{})
 	source.Version = protocol.Version1
@@ -77,10 +88,15 @@ func TestSliceOfVersion1IsCreditedInVersion2(t *testing.T) {
 }
 
 func TestSnapshotOfVersion1IsReadableUnderASpeculativeMigration(t *testing.T) {
+	checkSpeculativeMigration(t, protocol.Version1, protocol.Version, protocol.Version)
+	checkSpeculativeMigration(t, protocol.Version1, protocol.Version2, protocol.Version)
+}
+
+func checkSpeculativeMigration(t *testing.T, versions ...protocol.FormatVersion) {
 	chain, _ := newChains(t, ledgertest.Options{AccountCount: 4200})
 	sender, validUntil := chain.GetAccount(1), chain.Network.Genesis.Time.Add(time.Hour)
 	var blocks []*protocol.Block
-	for nonce, version := range []protocol.FormatVersion{protocol.Version1, protocol.Version2, protocol.Version} {
+	for nonce, version := range versions {
 		transfer := chain.Network.SignTransfer(sender, chain.GetAccount(5000+nonce).Address, 1, uint64(1+nonce), validUntil)
 		result, err := chain.State.Execute(chain.State.Head().Header.Time+1,
 			&protocol.Body{Transactions: []*protocol.Transaction{transfer}, Version: version})

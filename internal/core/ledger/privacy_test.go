@@ -116,3 +116,28 @@ func TestProofOfAbsenceChangesOnlyInTheRootOfAllAccounts(t *testing.T) {
 		require.Equal(t, expected[index], proof)
 	}
 }
+
+func TestNoLeafProvesAFalseAbsenceOrAccount(t *testing.T) {
+	for _, accountCount := range []int{6, 7, 8, 30, 31, 32} { // With the list head, they surround a power of two.
+		chain, _ := newChains(t, ledgertest.Options{AccountCount: accountCount})
+		header, proofs := &chain.AppendTransactions().Block.Header, proveAccounts(t, chain, 4*accountCount)
+		for index := range 2 * accountCount {
+			address := chain.GetAccount(index).Address
+			expected, exists := chain.State.GetAccount(address)
+			for _, proof := range proofs {
+				// The leaf of an account is also offered as a link, and each leaf with the account that the reader expects.
+				asLink, withAccount := proof, proof
+				if withAccount.Account = &expected; proof.Account != nil {
+					asLink.Account, asLink.AccountHash = nil, proof.Account.ComputeHash()
+				}
+				for _, offered := range []protocol.AccountProof{proof, asLink, withAccount} {
+					if account, err := offered.Verify(header, address); err == nil && exists {
+						require.Equal(t, &expected, account)
+					} else if err == nil {
+						require.Nil(t, account)
+					}
+				}
+			}
+		}
+	}
+}

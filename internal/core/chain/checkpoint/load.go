@@ -17,7 +17,11 @@ const readAheadBytes = 8 << 20
 // LoadState returns the state of stored, which is not the genesis, with all its accounts in memory, and the size
 // of the checkpoint without its increments.
 func (s *Store) LoadState(stored Checkpoint) (state *ledger.State, snapshotBytes uint64, err error) {
-	if err := s.CheckResidentState(stored.Header.Accounts.Size); err != nil {
+	accountCount, err := s.countAccounts(&stored)
+	if err == nil {
+		err = s.CheckResidentState(accountCount)
+	}
+	if err != nil {
 		return nil, 0, err
 	}
 	loader, err := ledger.NewCheckpointLoader(s.config.Genesis, &stored.Header, s.config.CoreCount)
@@ -35,6 +39,36 @@ func (s *Store) LoadState(stored Checkpoint) (state *ledger.State, snapshotBytes
 		return nil, 0, s.wrapLoadError(stored.ID, err)
 	}
 	return state, snapshotBytes, nil
+}
+
+// countAccounts returns the number of accounts in stored. Its state tree has one to three leaves for each.
+func (s *Store) countAccounts(stored *Checkpoint) (count uint64, err error) {
+	var newestManifest []byte
+	segments, err := s.OpenRecords(stored)
+	if err == nil {
+		newestManifest, err = readNewestManifest(segments)
+	}
+	if err == nil {
+		count, err = ledger.CountCheckpointAccounts(&stored.Header, newestManifest)
+	}
+	if err != nil {
+		return 0, s.wrapLoadError(stored.ID, err)
+	}
+	return count, nil
+}
+
+// readNewestManifest returns the first record of the last segment.
+func readNewestManifest(segments *store.Segments) ([]byte, error) {
+	ranges := segments.ListSegmentRanges()
+	if len(ranges) == 0 {
+		return nil, ReportDamage(store.Range{})
+	}
+	newest := ranges[len(ranges)-1]
+	record, err := segments.Read(newest.Begin)
+	if errors.Is(err, store.ErrNotFound) {
+		err = errors.Join(ReportDamage(newest), err)
+	}
+	return record, err
 }
 
 func (s *Store) wrapLoadError(id uint64, err error) error {

@@ -87,7 +87,7 @@ func listSummaries(segments *store.Segments) []store.Range {
 
 func (p *Paged) readSummaries(stored *Checkpoint, segments *store.Segments, summaries []store.Range) (*ledger.State, error) {
 	config := &p.owner.config
-	newestManifest, err := segments.Read(segments.ListSegmentRanges()[len(summaries)-1].Begin)
+	newestManifest, err := readNewestManifest(segments)
 	if err != nil {
 		return nil, err
 	}

@@ -31,8 +31,12 @@ func (s *SecondState) load(stored Checkpoint) (err error) {
 		s.State, s.scratch, err = s.owner.buildGenesisState(s.owner.newScratch(), s.owner.getSecondStateLimit)
 		return err
 	}
+	accountCount, err := s.owner.countAccounts(&stored)
+	if err != nil {
+		return err
+	}
 	var paged *Paged
-	if s.exceedsLimit(int(stored.Header.Accounts.Size)) {
+	if s.exceedsLimit(int(accountCount)) {
 		if s.State, paged, _, err = s.owner.OpenIndexedState(stored); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
 	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
 	"github.com/nalora/nalora/internal/core/ledger/staking"
@@ -114,8 +115,14 @@ func (e *execution) finishBlock() (keyChange recentkeys.Change) {
 		e.receipts.hashRemaining,
 		func() { private.Secret = advanceSecret(private.Secret, body.Slices, e.transactionIDs) },
 	)
+	var readErr error // Only the caller's goroutine may panic with it.
 	parallel.Run(e.coreCount,
-		func() { e.accounts.FinishBlock(&private.Secret, e.coreCount) },
+		func() {
+			readErr = checkpointio.CatchUnreadableState(func() error {
+				e.accounts.FinishBlock(&private.Secret, e.coreCount)
+				return nil
+			})
+		},
 		func() {
 			keyChange = e.recentKeys.FinishBlock(header.Time, e.rules.RecentKeyLifetime)
 			private.RecentKeysHash = protocol.HashValue(&e.recentKeys.Queue)
@@ -124,6 +131,9 @@ func (e *execution) finishBlock() (keyChange recentkeys.Change) {
 		func() { header.BodyHash = body.ComputeHashFromIDs(e.transactionIDs) },
 		e.extendOutboxes,
 	)
+	if readErr != nil {
+		panic(readErr)
+	}
 	header.Accounts = e.accounts.ComputeTree()
 	e.version.completeHeader(e.parent)
 	e.result.Block.Header = *header

@@ -182,8 +182,13 @@ func TestFeeThatItsSubmitterCannotPayIsRejected(t *testing.T) {
 }
 
 func TestBankReferenceIsBookedOnce(t *testing.T) {
+	checkBankReferences(t, protocol.Version4)
+	checkBankReferences(t, protocol.Version)
+}
+
+func checkBankReferences(t *testing.T, version protocol.FormatVersion) {
 	f := newFixture(t)
-	f.Version = protocol.Version4 // A block of version 3 can follow it.
+	f.Version = version
 	submitAction := func(kind protocol.ActionKind, accountIndex int, reference string) string {
 		action := protocol.AccountAction{Kind: kind, Account: f.GetAccount(accountIndex).Address, Amount: 1000, Reference: reference}
 		result := f.AppendTransactions(f.SignOperation(f.owner, f.approveResolution(protocol.ResolutionContent{Action: &action})))
@@ -201,8 +206,10 @@ func TestBankReferenceIsBookedOnce(t *testing.T) {
 	require.Equal(t, "reference_used", submitAction(protocol.ActionRedeem, 0, "SEPA-7802"))
 	require.Equal(t, f.Network.Genesis.Shards[0].Supply+1000, f.State.SumHoldings())
 
-	f.Version = protocol.Version2
-	require.Equal(t, "none", submitAction(protocol.ActionIssue, 0, "SEPA-7802"), "blocks of version 3 must replay")
+	if version == protocol.Version4 { // No block of version 3 can follow a later one.
+		f.Version = protocol.Version2
+		require.Equal(t, "none", submitAction(protocol.ActionIssue, 0, "SEPA-7802"), "blocks of version 3 must replay")
+	}
 }
 
 func TestBlocksOfVersion3ForgetTheOldestNodeKey(t *testing.T) {
