@@ -135,6 +135,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Liveness checks that follow transfers](liveness-checks.md)
 - [The independent promise check](promise-check.md)
 - [Checking what a payer and a payee are promised](payment-check.md)
+- [Changed checks of the ledger in version 5](changed-ledger-checks-of-version-5.md)
 - [Review of what a node accepts from its peers](node-review.md)
 - [Review of the clients and the gateway API](client-review.md)
 - [Review of the clients' checks that changed for version 5](changed-client-checks-of-version-5.md)

@@ -27,6 +27,8 @@ type AllocationsFile struct {
 	Path   string
 	Offset int64
 	Count  int
+	// opened, unless it is nil, is the file that every read must find at Path.
+	opened os.FileInfo
 }
 
 // OpenAllocations checks the prefix and the size of an allocations file. ledger.VerifyAllocations checks its content.
@@ -35,7 +37,8 @@ func OpenAllocations(path string) (protocol.AllocationReader, error) {
 	if err != nil {
 		return nil, wrapReadError(err)
 	}
-	file := &AllocationsFile{Path: path, Count: int(info.Size() / protocol.AllocationBytes)} // The prefix is shorter than one allocation.
+	// The prefix is shorter than one allocation.
+	file := &AllocationsFile{Path: path, Count: int(info.Size() / protocol.AllocationBytes), opened: info}
 	prefix := make([]byte, info.Size()%protocol.AllocationBytes)
 	if err := file.readBytes(prefix, 0); err != nil {
 		return nil, err
@@ -55,12 +58,24 @@ func (f *AllocationsFile) readBytes(output []byte, offset int64) error {
 	file, err := os.Open(f.Path)
 	if err == nil {
 		_, err = file.ReadAt(output, offset)
-		err = errors.Join(err, file.Close())
+		err = errors.Join(err, f.checkUnchanged(file), file.Close())
 	}
 	if err != nil {
 		return wrapReadError(err)
 	}
 	return nil
+}
+
+// checkUnchanged follows a read, so that all passes over the file get the content of the one that verifies it.
+func (f *AllocationsFile) checkUnchanged(file *os.File) error {
+	if f.opened == nil {
+		return nil
+	}
+	info, err := file.Stat()
+	if err == nil && (!os.SameFile(f.opened, info) || !info.ModTime().Equal(f.opened.ModTime())) {
+		return fmt.Errorf("%s has changed while it was read", f.Path)
+	}
+	return err
 }
 
 // CountAllocations implements protocol.AllocationReader.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,5 +39,22 @@ func TestAllocationsFileIsReadInPartsOrRefused(t *testing.T) {
 			_, err := OpenAllocations(path)
 			require.ErrorIs(t, err, codec.ErrMalformed)
 		}
+	}
+}
+
+// The genesis state is built in other passes over the file than the one that verifies its hash.
+func TestAllocationsFileThatChangesWhileItIsReadIsRefused(t *testing.T) {
+	path, replacement := filepath.Join(t.TempDir(), GetAllocationsFileName(0)), protocol.Allocations{{Balance: 2}}
+	for name, changeFile := range map[string]func() error{
+		"replaced": func() error { return WriteAllocations(path, replacement) },
+		"overwritten": func() error {
+			return errors.Join(os.WriteFile(path, codec.Encode(&replacement), 0o600), os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+		},
+	} {
+		require.NoError(t, WriteAllocations(path, protocol.Allocations{{Balance: 1}}))
+		reader, err := OpenAllocations(path)
+		require.NoError(t, err)
+		require.NoError(t, changeFile())
+		require.ErrorContains(t, reader.ReadAllocations(make(protocol.Allocations, 1), 0), "has changed", name)
 	}
 }

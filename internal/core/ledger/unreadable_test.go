@@ -11,13 +11,13 @@ import (
 	"github.com/nalora/nalora/internal/core/ledger"
 )
 
-// lateFailingStorage fails the reads of the last step of a block, which any core can run.
+// lateFailingStorage fails the reads that link new accounts. That is in the last step of a block, which any core can run.
 type lateFailingStorage struct{ *memoryStorage }
 
 func (s lateFailingStorage) ReadAt(buffer []byte, position int64) (int, error) {
 	callers := make([]uintptr, 32)
 	for _, caller := range callers[:runtime.Callers(0, callers)] {
-		if strings.HasSuffix(runtime.FuncForPC(caller).Name(), ".FinishBlock") {
+		if strings.Contains(runtime.FuncForPC(caller).Name(), ".linkAccounts") {
 			return 0, io.ErrUnexpectedEOF
 		}
 	}
@@ -25,7 +25,7 @@ func (s lateFailingStorage) ReadAt(buffer []byte, position int64) (int, error) {
 }
 
 func TestFailedReadOnAnotherCorePanicsInTheCaller(t *testing.T) {
-	w := newWorkload(workloadOptions{accountCount: 20_000, blockSize: 512})
+	w := newWorkload(workloadOptions{accountCount: 100, blockSize: 512})
 	builder, _ := buildCheckpoint(t, w, 0)
 	body := w.makeGrowingBody(t)
 	for range 200 { // The scheduler decides which goroutine runs that step.

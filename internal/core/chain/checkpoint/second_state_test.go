@@ -15,8 +15,8 @@ import (
 func TestSecondStateLoadsAPlainCheckpointExactlyIfItsAccountsFit(t *testing.T) {
 	const accountCount = MinRecordLimit + 100 // The state tree has three leaves for each account.
 	network := ledgertest.NewNetwork(ledgertest.Options{})
-	allocations := append(network.Allocations[0], make(protocol.Allocations, accountCount-len(network.Allocations[0]))...)
-	for index := len(network.Allocations[0]); index < accountCount; index++ {
+	allocations := make(protocol.Allocations, accountCount)
+	for index := copy(allocations, network.Allocations[0]); index < accountCount; index++ {
 		binary.BigEndian.PutUint64(allocations[index].Address.KeyHash[:], uint64(index))
 	}
 	network.Allocations[0], network.Genesis.Shards[0].AllocationsHash = allocations, protocol.HashValue(&allocations)
