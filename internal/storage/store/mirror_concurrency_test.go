@@ -36,12 +36,14 @@ func TestMirrorHoldsEveryRecordBesideConcurrentAppendsAndSyncs(t *testing.T) {
 	source.BypassesCache = true
 	defer func() { require.NoError(t, source.Close()) }()
 	var positions []store.Position
-	for range roundCount {
+	for round := range roundCount {
 		votedCount := uint64(len(positions))
 		var jobs sync.WaitGroup
 		jobs.Go(func() { assert.NoError(t, mirror.Update()) })
 		for range recordsPerRound {
-			jobs.Go(func() { assert.NoError(t, source.Sync()) })
+			if round%4 < 2 { // In the other rounds the mirror is ahead of its source.
+				jobs.Go(func() { assert.NoError(t, source.Sync()) })
+			}
 			position, err := source.Append(buildNumberedRecord(uint64(len(positions))))
 			assert.NoError(t, err)
 			positions = append(positions, position)
