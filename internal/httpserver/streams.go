@@ -20,6 +20,10 @@ const (
 	streamBytes = 16 << 10
 	// headerExpansion applies to the part of a stream's header that exceeds freePendingBytes.
 	headerExpansion = 16
+	// queuedReplyBytes is the memory of a control frame that the server has not written yet, and maxReplyBytes its largest encoding.
+	queuedReplyBytes, maxReplyBytes = 64, 17
+	// claimedBytes is what a handler's claim covers: its stream, and the DATA frames of an ordinary request.
+	claimedBytes = streamBytes + 4*queuedReplyBytes
 	// freeStreamBytes cost a connection nothing: one stream, and the consumed bytes that the server has not acknowledged yet.
 	freeStreamBytes = streamBytes + 8<<10
 	// The stream pool has streamPoolBytesPerConnection for each permitted connection, and at least minStreamPoolBytes.
@@ -62,7 +66,8 @@ func meterStreams(server *http.Server) {
 }
 
 // streamMeter is the plaintext of an HTTP/2 connection. It charges the connection's source for the open streams that no handler has
-// claimed, and for the request bodies that no handler has read, before the server sees their frames.
+// claimed, the request bodies that no handler has read, and the control frames that the server may have queued, before the server
+// sees the frames that cause them.
 type streamMeter struct {
 	net.Conn
 	connection    *Connection
@@ -70,7 +75,9 @@ type streamMeter struct {
 
 	mutex       sync.Mutex
 	headerBytes map[uint32]int // By open stream.
-	// The charge is the sum of streamCharge and unreadBytes, without the claimed streams.
+	// queuedReplyCount is an upper bound. The server writes control frames first, so any output reduces it.
+	queuedReplyCount int
+	// The charge is the sum of streamCharge, unreadBytes and the queued replies, without the claimed streams.
 	streamCharge, unreadBytes, claimCount int
 	lease                                 *fairshare.Lease // Nil up to freeStreamBytes.
 	leasedBytes                           int
@@ -156,6 +163,7 @@ func (m *streamMeter) chargeInput(data []byte) bool {
 func (m *streamMeter) Write(data []byte) (int, error) {
 	m.mutex.Lock()
 	m.output.scanFrames(data, m.recordServerFrame)
+	m.queuedReplyCount = max(0, m.queuedReplyCount-len(data)/maxReplyBytes)
 	m.shrinkLease()
 	m.mutex.Unlock()
 	return m.Conn.Write(data)
@@ -173,9 +181,11 @@ func (m *streamMeter) recordClientFrame(frame http2.FrameHeader, _ uint32) {
 		m.streamCharge += computeStreamCharge(previous+int(frame.Length)) - computeStreamCharge(previous)
 	case http2.FrameData:
 		m.unreadBytes += int(frame.Length)
+		m.queuedReplyCount++
 	case http2.FrameRSTStream:
 		m.closeStream(frame.StreamID)
-	default:
+	default: // A PING gets an acknowledgement, and an invalid frame a RST_STREAM.
+		m.queuedReplyCount++
 	}
 }
 
@@ -204,7 +214,8 @@ func computeStreamCharge(headerBytes int) int {
 }
 
 func (m *streamMeter) computeCharge() int {
-	return max(0, max(0, m.streamCharge-m.claimCount*streamBytes)+m.unreadBytes-freeStreamBytes)
+	unclaimedBytes := max(0, m.streamCharge+m.queuedReplyCount*queuedReplyBytes-m.claimCount*claimedBytes)
+	return max(0, unclaimedBytes+m.unreadBytes-freeStreamBytes)
 }
 
 // shrinkLease requires the mutex.

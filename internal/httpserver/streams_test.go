@@ -3,6 +3,7 @@ package httpserver
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -137,6 +138,38 @@ func TestStreamErrorsHideNoStreamFromTheMeter(t *testing.T) {
 			}
 			require.GreaterOrEqual(t, server.listener.streamPool.GetUsage(), int64(streamCount*streamBytes-freeStreamBytes))
 		})
+	}
+}
+
+func TestQueuedControlFramesAreChargedUntilTheyAreWritten(t *testing.T) {
+	const frameCount = 5000
+	for name, writeFrame := range map[string]func(*http2.Framer) error{
+		"ping":           func(framer *http2.Framer) error { return framer.WritePing(false, [8]byte{}) },
+		"zero increment": func(framer *http2.Framer) error { return framer.WriteWindowUpdate(1, 0) },
+		"empty data":     func(framer *http2.Framer) error { return framer.WriteData(1, false, nil) },
+	} {
+		accepted := make(chan *Connection, 1)
+		server := startServer(t, 8, func(server *http.Server) {
+			server.ConnContext = func(ctx context.Context, connection net.Conn) context.Context {
+				accepted <- connection.(*Connection)
+				return attachConnection(ctx, connection)
+			}
+		})
+		server.sendFrom(1, "GET")
+		plaintext, client := net.Pipe()
+		go func() { _, _ = io.Copy(io.Discard, client) }()
+		meter := &streamMeter{Conn: plaintext, connection: <-accepted}
+		var input, output bytes.Buffer
+		requests, replies := http2.NewFramer(&input, nil), http2.NewFramer(&output, nil)
+		requests.AllowIllegalWrites = true
+		for range frameCount {
+			require.NoError(t, errors.Join(writeFrame(requests), replies.WritePing(true, [8]byte{})))
+		}
+		require.True(t, meter.chargeInput(input.Bytes()), name)
+		require.EqualValues(t, frameCount*queuedReplyBytes-freeStreamBytes, server.listener.streamPool.GetUsage(), name)
+		_, err := meter.Write(output.Bytes())
+		require.NoError(t, errors.Join(err, plaintext.Close()))
+		require.Zero(t, server.listener.streamPool.GetUsage(), name)
 	}
 }
 
