@@ -7,6 +7,7 @@ package datagramserver
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 	"net"
 	"net/http"
 	"sync"
@@ -73,6 +74,7 @@ type Server struct {
 	sockets      []*net.UDPConn
 	port         uint16 // Of datagram.Grant.
 	tokens       *tokenSigner
+	replays      *replayFilter
 	table        *table
 	queue        *readyQueue
 	rejections   *rate.Limiter
@@ -96,8 +98,8 @@ func Listen(ctx context.Context, address string, config Config) (*Server, error)
 	}, []string{"kind"})
 	s := &Server{
 		config: config, sockets: sockets, tokens: newTokenSigner(), table: newTable(config.TableBytes), queue: newReadyQueue(),
-		rejections: rate.NewLimiter(maxRejectionsPerSecond, maxRejectionsPerSecond),
-		newCount:   counts.WithLabelValues("new"), repeatedCount: counts.WithLabelValues("repeated"),
+		rejections: rate.NewLimiter(maxRejectionsPerSecond, maxRejectionsPerSecond), replays: &replayFilter{seed: maphash.MakeSeed()},
+		newCount: counts.WithLabelValues("new"), repeatedCount: counts.WithLabelValues("repeated"),
 		invalidCount: counts.WithLabelValues("invalid"), droppedCount: counts.WithLabelValues("dropped"),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "nalora_gateway_waiting_datagrams", Help: "Datagram requests that wait for a result."},
@@ -205,6 +207,10 @@ func (s *Server) handlePacket(packet []byte, from path) time.Duration {
 		}
 		from.sendPackets(datagram.FormatRejection(&sealed.ID))
 		return repeatCost
+	}
+	if s.replays.recordPacket(packet) {
+		s.invalidCount.Inc()
+		return readCost
 	}
 	client := s.config.Limiter.FindDatagramClient(session.Origin)
 	// A shard that makes no blocks has no results with which a mobile network could pay.

@@ -188,17 +188,31 @@ func TestOnlyARisingCounterOfTheSameKeyMovesThePush(t *testing.T) {
 	p.sendRequest()
 	body := f.receiveBatches(1)
 	p.socket = f.dialSocket() // The phone's address changes.
-	captured := p.sendRequest()
-	p.requireReply(datagram.StageWaiting)
+	p.requireWaiting()
+	captured, err := datagram.SealRequest(&p.grant, &p.id, &p.request) // Its nonce is new, so only its counter is stale.
+	require.NoError(t, err)
 
 	attacker := f.newPhone(datagram.Request{Counter: 100, Credit: &single.CreditQuery{Source: 1, OutboxIndex: 9}})
 	attacker.id = p.id
-	_, err := attacker.socket.Write(captured)
+	_, err = attacker.socket.Write(captured)
 	require.NoError(t, err)
 	attacker.requireWaiting() // It follows the replay on the same socket, and would not decrypt after a reply to that.
 	f.source.AppendBlock(body)
 	f.deliverBlocks()
 	require.Equal(t, transfer.ID, p.requireReceipt(datagram.StageFinal).TransactionID)
+}
+
+// TestReplayOfAFinishedExchangeStartsNoOther protects the share of the ticket's origin, which pays for each exchange.
+func TestReplayOfAFinishedExchangeStartsNoOther(t *testing.T) {
+	f := newDatagramFixture(t, 1<<20)
+	p := f.newPhone(datagram.Request{Credit: &single.CreditQuery{Source: 99}})
+	captured := p.sendRequest()
+	p.requireReply(datagram.StageFinal)
+
+	observer := f.newPhone(datagram.Request{Counter: 1, Credit: &single.CreditQuery{Source: 1, OutboxIndex: 9}})
+	_, err := observer.socket.Write(captured)
+	require.NoError(t, err)
+	observer.requireWaiting() // It follows the replay on the same socket, and would not decrypt after a reply to that.
 }
 
 func TestAddressGetsThreeTimesItsBytesUntilItEchoesItsOwnToken(t *testing.T) {
