@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"math"
 	"net"
 	"net/http"
 	"sync"
@@ -169,7 +170,7 @@ func (m *streamMeter) Write(data []byte) (int, error) {
 	return m.Conn.Write(data)
 }
 
-func (m *streamMeter) recordClientFrame(frame http2.FrameHeader, _ uint32) {
+func (m *streamMeter) recordClientFrame(frame http2.FrameHeader, value uint32) {
 	switch frame.Type {
 	case http2.FrameHeaders, http2.FrameContinuation:
 		// Stream IDs need not rise, because the server does not record that of a malformed header.
@@ -184,6 +185,10 @@ func (m *streamMeter) recordClientFrame(frame http2.FrameHeader, _ uint32) {
 		m.queuedReplyCount++
 	case http2.FrameRSTStream:
 		m.closeStream(frame.StreamID)
+	case http2.FrameWindowUpdate: // It gets a RST_STREAM if it is zero, or overflows the window of an open stream.
+		if _, isOpen := m.headerBytes[frame.StreamID]; isOpen || value&math.MaxInt32 == 0 {
+			m.queuedReplyCount++
+		}
 	default: // A PING gets an acknowledgement, and an invalid frame a RST_STREAM.
 		m.queuedReplyCount++
 	}
