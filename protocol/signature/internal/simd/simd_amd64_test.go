@@ -140,11 +140,15 @@ func TestSparseCoefficientsHaveAtLeast128Bits(t *testing.T) {
 func TestFieldKernelsAtTheLimbBounds(t *testing.T) {
 	runWithEachInstructionSet(t, func(t *testing.T, v *verifier) {
 		const maxLimb = 1<<51 + 1<<18
-		for range 1000 {
+		for round := range 1000 {
 			var a, b, product, square [2]element
 			for _, operand := range []*element{&a[0], &a[1], &b[0], &b[1]} {
 				for index := range len(operand) * laneCount {
-					operand[index/laneCount][index%laneCount] = v.drawWord(maxLimb)
+					limb := uint64(maxLimb) // The first round has the largest products.
+					if round > 0 {
+						limb = v.drawWord(maxLimb)
+					}
+					operand[index/laneCount][index%laneCount] = limb
 				}
 			}
 			multiplyPair(&product, &a, &b)
