@@ -15,6 +15,8 @@ const (
 	minPageKeys       = 1 << 10
 	firstPageKeys     = 1 << 11
 	maxPageGrowth     = 4
+	// maxEstimateError covers a first page, which waited behind no prefetched one.
+	maxEstimateError = prefetchedKeyPages + 2
 	// pausedAttemptInterval is how often a paused attempt is compared with the others again.
 	pausedAttemptInterval = 100 * time.Millisecond
 )
@@ -25,13 +27,14 @@ type downloadAttempt struct {
 	pageKeyCount   uint64    // Of the next request. Only the attempt's goroutine uses it.
 	secondsPerKey  float64   // Of the last page.
 	waitingSince   time.Time // The arrival of the last page, or the end of a pause. It is zero before the first page.
-	isPaused       bool
-	pausedSeconds  float64 // The sum of all pauses.
+	// pausedBy is the attempt that this one yields to, or nil. pauseBudgets holds the seconds that it will still yield to each.
+	pausedBy     *downloadAttempt
+	pauseBudgets map[*downloadAttempt]float64
 }
 
 // downloadScheduler gives the link to the attempt that is expected to finish first. A client cannot tell a slow gateway from a slow
 // link, so a further attempt starts in both cases. It is paused unless it is faster, and keeps its keys in case the other one fails.
-// The pauses of an attempt last no longer than it needs to finish, because a faulty gateway can keep appearing to be faster.
+// An attempt yields to each other one only for about the time that this first promised, because a faulty gateway can keep appearing faster.
 type downloadScheduler struct {
 	mutex    sync.Mutex
 	attempts []*downloadAttempt
@@ -40,7 +43,7 @@ type downloadScheduler struct {
 func (s *downloadScheduler) addAttempt(keyCount uint64) *downloadAttempt {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	attempt := &downloadAttempt{remainingCount: keyCount, pageKeyCount: firstPageKeys}
+	attempt := &downloadAttempt{remainingCount: keyCount, pageKeyCount: firstPageKeys, pauseBudgets: map[*downloadAttempt]float64{}}
 	if s.attempts = append(s.attempts, attempt); len(s.attempts) > 1 {
 		attempt.pageKeyCount = minPageKeys // The link may be the bottleneck.
 	}
@@ -69,15 +72,25 @@ func (s *downloadScheduler) canRequestPage(attempt *downloadAttempt) bool {
 	if attempt.waitingSince.IsZero() {
 		return true
 	}
-	if attempt.isPaused {
-		attempt.pausedSeconds += time.Since(attempt.waitingSince).Seconds()
-		attempt.waitingSince = time.Now()
+	if attempt.pausedBy != nil {
+		attempt.pauseBudgets[attempt.pausedBy] -= time.Since(attempt.waitingSince).Seconds()
+		attempt.waitingSince, attempt.pausedBy = time.Now(), nil
 	}
 	ownSeconds := attempt.estimateRemainingSeconds()
-	attempt.isPaused = attempt.pausedSeconds < ownSeconds && slices.ContainsFunc(s.attempts, func(other *downloadAttempt) bool {
-		return other != attempt && !other.isPaused && other.estimateRemainingSeconds() < ownSeconds
-	})
-	return !attempt.isPaused
+	for _, other := range s.attempts {
+		otherSeconds := other.estimateRemainingSeconds()
+		if other == attempt || other.pausedBy != nil || otherSeconds >= ownSeconds {
+			continue
+		}
+		if _, hasBudget := attempt.pauseBudgets[other]; !hasBudget {
+			attempt.pauseBudgets[other] = min(ownSeconds, maxEstimateError*otherSeconds)
+		}
+		if attempt.pauseBudgets[other] > 0 {
+			attempt.pausedBy = other
+			return false
+		}
+	}
+	return true
 }
 
 // estimateRemainingSeconds grows with the wait for the next page, so that a gateway that stops sending pauses no other for long.

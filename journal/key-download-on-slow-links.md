@@ -25,4 +25,12 @@ Unverified keys are not stored, so a download must fit one command's `--timeout`
 A random key needs no download, but a stored key count that other hosts had made stale caused one. The commands now read the count before they generate a key.
 
 **A faulty gateway could renew the pauses.** By serving three pages at once and holding the fourth, it kept appearing to be the fastest. In the mock network, 60,000 keys that take 15 s
-on the link took 79 s, and the delay grows with the number of pages. An attempt's pauses now add up to at most its own estimate, and the same case takes 30 to 33 s in six runs.
+on the link took 79 s, and the delay grows with the number of pages. Six runs of the first fix took 30 to 33 s, which hid its tail:
+
+| An attempt yields | Downloads | Median, s | Longest, s |
+| --- | --- | --- | --- |
+| For at most its own estimate, in total | 42 | 30 | 54 |
+| For at most its own estimate, to each other attempt, so that two honest ones still take turns | 192 | 28 | 43 |
+| **To each, for at most that and four times the other's first estimate** | 192 | 21 | 35 |
+
+The tail probably came from estimates that were measured while attempts shared the link.
