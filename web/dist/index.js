@@ -864,7 +864,7 @@ var NaloraError = class extends Error {
 var callbackName = "naloraModuleStarted";
 var stallTimeoutMs = 3e4;
 async function openCompressedModule() {
-  const url = new URL("./nalora-8b706e2fc457ffb4.wasm.xz", import.meta.url);
+  const url = new URL("./nalora-445e5ef85800045b.wasm.xz", import.meta.url);
   if (url.protocol === "file:") {
     const specifier = "node:fs/promises";
     const { readFile } = await import(

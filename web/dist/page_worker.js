@@ -1,5 +1,5 @@
 "use strict";
-var define_ASSET_PATHS_default = ["dist/nalora-8b706e2fc457ffb4.wasm.xz", "dist/page-WRVDTPW7.js", "dist/page-FVXFWT2P.css"];
+var define_ASSET_PATHS_default = ["dist/nalora-445e5ef85800045b.wasm.xz", "dist/page-6LRKH74V.js", "dist/page-FVXFWT2P.css"];
 const documentTimeoutMs = 4e3;
 const cachePrefix = "nalora-wallet ";
 const cacheName = cachePrefix + define_ASSET_PATHS_default.join(" ");
