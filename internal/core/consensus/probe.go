@@ -82,8 +82,8 @@ func (e *Engine) respondToProbe(now time.Time, prober peer.ID, nonce uint64) {
 func (e *Engine) addProbeReply(now time.Time, memberIndex int, message *Message) {
 	reply := message.ProbeReply
 	vote := reply.ProberVote
-	if vote != nil && e.epoch.isMember() && e.isForgottenVote(&vote.Vote) && !e.epoch.isBypassedVote(&vote.Vote) &&
-		e.verifyVote(e.epoch.selfIndex, vote) {
+	if vote != nil && e.epoch.isMember() && vote.Vote.View >= e.epoch.firstView && e.isForgottenVote(&vote.Vote) &&
+		!e.epoch.isBypassedVote(&vote.Vote) && e.verifyVote(e.epoch.selfIndex, vote) {
 		e.distrustLog(&vote.Vote)
 	}
 	probe := e.recovery.probe

@@ -40,3 +40,17 @@ func TestRollbackIsDetectedWhileNoMemberHoldsAFinalizationWithItsOwnSignature(t 
 		assert.True(t, node.getStatus().LacksCompleteLogs)
 	}
 }
+
+// A lost node that returns after a ceremony at a closing block holds this validator's votes of the abandoned next epoch.
+func TestVoteOfAnAbandonedBranchDoesNotMakeALogAnOldCopy(t *testing.T) {
+	for _, isAbandoned := range []bool{false, true} {
+		c, node := startSingleNode(t)
+		engine := node.engine
+		vote := node.signVote(engine.log.signer.View+100, protocol.VoteNotarize, protocol.Hash{1})
+		if isAbandoned {
+			engine.epoch.firstView = vote.Vote.View + 1
+		}
+		assert.NoError(t, node.receiveMessage(c.nodes[3], &Message{ProbeReply: &ProbeReply{ProberVote: &vote}}))
+		assert.Equal(t, isAbandoned, node.getStatus().IsLogComplete)
+	}
+}
