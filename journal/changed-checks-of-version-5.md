@@ -7,7 +7,7 @@ The reviewer wrote only the changes in the last table. "Read" means that the ver
 
 | Check | Finding | Evidence |
 | --- | --- | --- |
-| `TestLeaderThatProposesAsFastAsTheDisksAllowIsReplaced`, now `…Stays` | It asserts the opposite. Nothing bounds the rate of a faulty leader's empty blocks except the quorum's votes. [That costs disk space](self-clocking.md). | Read |
+| `TestLeaderThatProposesAsFastAsTheDisksAllowIsReplaced`, now `…Stays` | It asserts the opposite. Nothing bounds the rate of a faulty leader's empty blocks except the quorum's votes. [That costs disk space](self-clocking.md), and is the known issue `LeaderFloodsEmptyBlocks`. | Ran |
 | `TestValidatorRefusesFinalizedBlockWithInvalidSignature`, now `TestValidatorHaltsAfter…` | The validator commits the forged block and halts afterwards. That needs a quorum beyond the fault model. | Read |
 | `TestBlockIntervalFollowsSizeAndWriteLatency` | Deleted with the intervals. | Read |
 | `TestReturningMemberKeepsMostOfTheReserveForItsRecovery` | It checks the limit of 250 ms only for 9 leaders, since smaller committees may now use more. That broke `LIVENESS` in one new seed. `TestMemberThatHasNotRecoveredGrantsLittleOfTheReserve` covers the fix. | Ran seed 7320350 at 76c8046, with and without the fix |
@@ -54,8 +54,11 @@ The reviewer wrote only the changes in the last table. "Read" means that the ver
 | Echoes made a batch due that one honest and eight silent members listed. That removed an honest leader in 10 of 17 seeds, against none at fc9d777. | `TestFalseHoldersRemoveNoHonestLeader` |
 | A restarted member granted a faulty leader 1.2 s between two probes of 1 s. | `TestMemberThatHasNotRecoveredGrantsLittleOfTheReserve` |
 | A rollback of all validators was not detected if they held different finalizations of one view. That code is older than this version. | `TestRollbackIsDetectedWhileNoMemberHoldsAFinalizationWithItsOwnSignature` |
+| A lost node that returned just after a ceremony at a closing block showed the signers their abandoned votes. They distrusted their logs, and the shard stalled (seed 711371 at 4fa4098). That code is older too. | `TestVoteOfAnAbandonedBranchDoesNotMakeALogAnOldCopy` |
 
-The seeds showed only the last two. The others needed adversaries that use the new messages, which no behavior did.
+The seeds showed only the last three. The others needed adversaries that use the new messages, which no behavior did.
+
+New seeds: 3,000 at 6aa1437, 4,000 at 76c8046, 4,000 at 5155a83 and 2,500 at 4fa4098. Only 7320350 failed. At 4fa4098, 60 seeds each of `false_holders`, `bypass_leader`, `censor`, `demote_leaders` and `all` passed too.
 
 The simulator's batches are too small to be reused, and its downloads rarely defer two finalizations. So 1,000 seeds at e4eceb7 also ran with references in transfers, every batch reused and overwritten at once, runs of 1,500 bytes and two resident blocks.
 None failed. With the overwriting and an outbox that kept its references' pointers, 2 of 16 did.
