@@ -1,6 +1,6 @@
 # Review of the core's checks that changed for version 5
 
-The verdicts are model-labelled. They cover the existing tests, checkers, seeded bugs and scenarios in `internal/core`, `internal/storage`, `internal/verification/simulation` and `scenarios` that changed from fc9d777 to 4fa4098.
+The verdicts are model-labelled. They cover the existing tests, checkers, seeded bugs and scenarios in `internal/core`, `internal/storage`, `internal/verification/simulation` and `scenarios` that changed from fc9d777 to 5c475f6.
 The reviewer wrote only the changes in the last table. "Read" means that the verdict rests on the difference and the code around it.
 
 ## Looser, because the product changed
@@ -30,6 +30,7 @@ The reviewer wrote only the changes in the last table. "Read" means that the ver
 | The seeded bug "no fsync of the mirror's directory", and those whose files moved | The same bugs in the new text. The runner is parallel and otherwise unchanged. | Read |
 | `TestWriteLatencyShowsASlowDisk`, `TestHasUnverifiedTrustsOnlyVerifiedBatches` | They lose the assertions on the capped latency and on hints, which no longer exist. | Read |
 | `TestFalseClaimsAndWithheldBatchesRemoveNoHonestLeader` | Its body is a shared function. | Read |
+| `TestBankReferenceIsBookedOnce`, `TestSnapshotOfVersion1IsReadableUnderASpeculativeMigration` | For a time they lacked a case of the current version. Their author restored it in cf4b277. | Read |
 | `TestMemoryLimitLowersTheResidentAccounts`, `TestGenesisBeyondTheMemoryLimitIsRefusedBeforeItIsRead`, `TestFirstBlockAfterAStartReadsEachIncrementOnce` | Their sizes follow the smaller account store. The upper bound on reads is unchanged. | Read |
 | `TestGenesisAllocatesLittleBeyondItsState`, `TestUpdateMatchesARebuiltTree`, the ledger's model, the tests of committed samples | Stricter: 340 instead of 380 bytes, larger trees, paged geneses, and versions 4 and 5. | Read |
 | The simulator's checkers and gateway, the scenarios `stall-phones` and `stall-crowd` | Only imports, comments and the gateway's production wiring changed. The remaining differences of tests follow renamed packages and fields. | Read |
