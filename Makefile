@@ -70,7 +70,7 @@ RACE_PACKAGES = $$(go list ./... | grep -v -e /internal/core/ -e '/simulation$$'
 race: race-core race-packages race-networks
 
 race-core:
-	scripts/check-races ./internal/core/...
+	scripts/check-races --separate $$(find ./internal/core -name '*_test.go' | xargs dirname | sort -u)
 
 race-packages:
 	scripts/check-races $(RACE_PACKAGES)

@@ -31,11 +31,11 @@ That is 12,966 core-seconds, so the limit on 32 cores is 405 s.
 | Fixed sets of cores for each group of targets | Not built. The networks in real time leave most of their cores idle, and those would be lost. |
 | Deterministic work under `SCHED_IDLE`, and compilers under `nice`, beside the networks | 847 s. The core's race pass is sequential within each package, and competed with 40 threads of seeded bugs: `consensus` took 726 s. |
 | **The same, with the core's race pass and the model at `nice 12`** | **667 s** |
+| The core's race pass with one process for each package | `consensus` alone grew past 610 s with new tests, and ended last. Each of the core's tests now has its own process too. |
 | A process for each network test in the race pass, eight at a time | 158 and 160 s, against 374 s |
 | Trying a mutation's last failing seed first | Not built. A change of timing moves it: from 5,163 to 6,315 with self-clocked blocks. |
 | Skipping the short simulator tests in `test-sweeps` | Not built. It would save about 150 core-seconds, which is 5 s. |
 
-No limit, seed or workload changed. One thing did: the network tests of the race pass no longer share a process, so a race between two of those tests on a global variable would go unseen. Their nodes and commands were separate
-processes before, except in `internal/gateway`, where only one test was parallel.
+No limit, seed or workload changed. One thing did: the core's and the networks' tests of the race pass no longer share a process, so a race between two of those tests on a global variable would go unseen. Subtests still share one.
 
 `make check` tests the changed packages and their importers. For a change to `relay`, which the simulator imports, it took 222 s and 419 core-seconds on four cores that it shared with other work.
