@@ -67,6 +67,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [The fleet at version 4](fleet-of-version-4.md)
 - [Telling the product from the machine](benchmark-method.md)
 - [The national peak's busiest shard](national-shard.md)
+- [A saturated shard at version 5](saturated-shard-of-version-5.md)
 - [Another pass over the cost of a transfer](transfer-cost.md)
 - [Throughput of versions 1 and 2 on one machine](earlier-figures.md)
 - [What version 2 costs per transfer](version-2-cost.md)
@@ -136,6 +137,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [The independent promise check](promise-check.md)
 - [Checking what a payer and a payee are promised](payment-check.md)
 - [Changed checks of the ledger in version 5](changed-ledger-checks-of-version-5.md)
+- [Changed checks of the benchmark in version 5](changed-benchmark-checks-of-version-5.md)
 - [Review of what a node accepts from its peers](node-review.md)
 - [Review of the clients and the gateway API](client-review.md)
 - [Review of tickets, signature sums and the bound on streams](review-of-tickets-and-signatures.md)

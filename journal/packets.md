@@ -17,4 +17,4 @@ The figures are TCP segments per second, sent plus received, from `ss`. They are
 **Sixteen shards were not run,** since they do not fit one machine. A member's relay messages did not fall (13 a second before and 16 after, with three channels), so an extrapolation gives about 62% of the old packets, which misses the target.
 
 **Tried: no heartbeats from leaders that do not lead.** Members polled them only once the proposer had been silent for 250 ms. That saves about 90 packets a second, which would give about 51%, and passed 1,000 seeds.
-But members then learn late that such a leader is offline, which broke three tests: of duplicate processes, of the closing certificate's wait, and of the choice of a block's source. It was not kept.
+But members then learn late that such a leader is offline, which broke three tests: of duplicate processes, of the closing certificate's wait, and of the choice of a block's source. It was not kept; its code is commit 5045669.

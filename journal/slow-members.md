@@ -21,6 +21,7 @@ The last option lets a certificate mean fewer durable copies, so it was rejected
 
 In a second attempt, the leader sends a trailing member the votes of over half of the stake, the header, and the list of skipped entries. The member builds the block from its batches, signs once that and its ancestors are durable,
 and executes later in an eighth of its time. An exhaustive model with power losses and an epoch change finds no invalid certificate, and needs each of those rules. Over 7,000 seeds passed, with slow members in up to a quarter of them.
+Its code is commit eafb345, which the history contains and the tree does not.
 
 **It misses the targets** of 2 s and 17,100/s. Three networks of 25 ran at once on 32 cores and one disk, without credits or an epoch change. Rates are for the 12 s after the fault.
 
