@@ -15,7 +15,11 @@ const (
 
 // DialDatagrams returns a UDP socket that delays both directions, and drops each datagram for which IsLost holds.
 func (d Dialer) DialDatagrams(ctx context.Context, address string) (net.Conn, error) {
-	socket, err := (&net.Dialer{LocalAddr: d.DatagramSource}).DialContext(ctx, "udp", address)
+	var dialer net.Dialer
+	if d.usesLoopbackSource(address) {
+		dialer.LocalAddr = &net.UDPAddr{IP: d.LoopbackSource}
+	}
+	socket, err := dialer.DialContext(ctx, "udp", address)
 	if err != nil || d.Delay == 0 && d.IsLost == nil {
 		return socket, err
 	}

@@ -3,6 +3,7 @@ package latency
 import (
 	"context"
 	"net"
+	"strings"
 	"time"
 )
 
@@ -18,8 +19,8 @@ type Dialer struct {
 	// IsLost, if not nil, is called for each transmission of a segment, and concurrently. A lost one delays its stream as TCP's
 	// retransmission does.
 	IsLost func() bool
-	// DatagramSource, if not nil, is the local address of DialDatagrams.
-	DatagramSource net.Addr
+	// LoopbackSource, if not nil, is the local address of sockets that connect to a loopback address.
+	LoopbackSource net.IP
 }
 
 // drawDelay returns the time that byteCount bytes take in one direction.
@@ -38,7 +39,14 @@ func (d Dialer) drawDelay(byteCount int) time.Duration {
 // DialContext has the signature of net.Dialer.DialContext.
 func (d Dialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	dialer := &net.Dialer{KeepAlive: -1, Control: useAllLocalPorts}
+	if d.usesLoopbackSource(address) {
+		dialer.LocalAddr = &net.TCPAddr{IP: d.LoopbackSource}
+	}
 	return d.DialThrough(ctx, func() (net.Conn, error) { return dialer.DialContext(ctx, network, address) })
+}
+
+func (d Dialer) usesLoopbackSource(address string) bool {
+	return d.LoopbackSource != nil && strings.HasPrefix(address, "127.")
 }
 
 // DialThrough delays the connection that dial returns. Connecting takes one injected round trip.

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/nalora/nalora/client"
@@ -66,11 +65,6 @@ func (g *Generator) configureDatagrams(row *workload.Row, options *client.Option
 		link.IsLost = func() bool { return true }
 	}
 	options.DialDatagrams = func(ctx context.Context, gateway client.Gateway, address string) (net.Conn, error) {
-		// An address has about 28,000 UDP ports, so each further load process of one machine takes a loopback address of its own.
-		dialer := g.addRegionDelay(homeShard, gateway, link)
-		if index := g.record.Index; index > 0 && strings.HasPrefix(address, "127.") {
-			dialer.DatagramSource = &net.UDPAddr{IP: net.IPv4(127, 1, byte(index>>8), byte(index))}
-		}
-		return dialer.DialDatagrams(ctx, address)
+		return g.addRegionDelay(homeShard, gateway, link).DialDatagrams(ctx, address)
 	}
 }

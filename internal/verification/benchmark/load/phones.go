@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"net"
 	"sync"
 
 	"github.com/nalora/nalora/client"
@@ -32,7 +33,7 @@ type phoneGroup struct {
 	openCount, maxOpenCount int64
 }
 
-func newPhoneGroup(environment Environment, rows []workload.Row) *phoneGroup {
+func newPhoneGroup(environment Environment, rows []workload.Row, processIndex int) *phoneGroup {
 	group := &phoneGroup{
 		network:       environment.selectGateways(environment.Scenario.ListLoadGateways),
 		budget:        newConnectionBudget(httpserver.ComputeConnectionLimit(math.MaxInt32)),
@@ -44,6 +45,10 @@ func newPhoneGroup(environment Environment, rows []workload.Row) *phoneGroup {
 	settings := &environment.Scenario.Load
 	if group.link.Delay = settings.PhoneRoundTrip.Duration / 2; settings.PhoneLoss > 0 {
 		group.link.IsLost = func() bool { return rand.Float64() < settings.PhoneLoss }
+	}
+	// An address has about 28,000 ports, so each further load process of one machine takes a loopback address of its own.
+	if processIndex > 0 {
+		group.link.LoopbackSource = net.IPv4(127, 1, byte(processIndex>>8), byte(processIndex))
 	}
 	for _, row := range rows {
 		if row.IsKeyed && row.IsRepeat() {
