@@ -22,6 +22,9 @@ const (
 
 // Config holds the arguments of Open. The fields after Logger are optional.
 type Config struct {
+	// HasQueuedInput optionally reports whether messages wait for the event loop. See YieldExecution.
+	HasQueuedInput func() bool
+
 	FS        vfs.FS
 	Directory string // Owned by the chain; created if it does not exist.
 	Genesis   *protocol.Genesis

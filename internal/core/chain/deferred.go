@@ -22,13 +22,38 @@ const (
 	// A step takes further finalizations while it has fewer blocks and bytes than these.
 	deferredStepBlocks = 32
 	deferredStepBytes  = 1 << 20
+	// For busyInterval after YieldExecution, a step has only yieldingStepBytes, and is followed by a pause like that of a signature check.
+	// An idle event loop ends the pause, unless the step took longStepTime and so has delayed a vote.
+	yieldingStepBytes = 1 << 18
+	longStepTime      = 100 * time.Millisecond
 )
 
 // deferredQueue holds the finalizations whose blocks are stored and not executed yet.
 type deferredQueue struct {
 	task
-	headers []*protocol.CertifiedHeader // In order of height.
+	headers     []*protocol.CertifiedHeader // In order of height.
+	yieldedAt   time.Time
+	pausedUntil time.Time
+	wasStepLong bool
+	startedAt   time.Time // Of a yielding step, until the first Tick after it.
 }
+
+func (q *deferredQueue) isYielding(now time.Time) bool { return now.Sub(q.yieldedAt) < busyInterval }
+
+// updatePause runs in every Tick, because the time that a step's callback receives precedes the execution.
+func (c *Chain) updatePause(now time.Time) {
+	q := &c.deferred
+	if !q.isRunning && !q.startedAt.IsZero() {
+		duration := now.Sub(q.startedAt)
+		q.pausedUntil, q.startedAt, q.wasStepLong = now.Add(min(busyPauseFactor*duration, maxSignaturePause)), time.Time{}, duration >= longStepTime
+	}
+	if !q.isYielding(now) || (!q.wasStepLong && (c.config.HasQueuedInput == nil || !c.config.HasQueuedInput())) {
+		q.pausedUntil = time.Time{}
+	}
+}
+
+// YieldExecution declares that the caller stores and signs new blocks, for which a slow machine must leave it most of the time.
+func (c *Chain) YieldExecution(now time.Time) { c.deferred.yieldedAt = now }
 
 // GetDeferredTip returns the newest finalization that waits for execution, or nil. Every block up to it is stored.
 func (c *Chain) GetDeferredTip() *protocol.CertifiedHeader {
@@ -113,12 +138,15 @@ func (c *Chain) pruneDeferred() {
 }
 
 // selectStep returns the finalization that the next step applies.
-func (c *Chain) selectStep() *protocol.CertifiedHeader {
-	selected := c.deferred.headers[0]
+func (c *Chain) selectStep(now time.Time) *protocol.CertifiedHeader {
+	selected, maxBytes := c.deferred.headers[0], store.Position(deferredStepBytes)
+	if c.deferred.isYielding(now) {
+		maxBytes = yieldingStepBytes
+	}
 	first := c.pending[selected.Certificate.Vote.HeaderHash]
 	for _, next := range c.deferred.headers[1:] {
 		last := c.pending[next.Certificate.Vote.HeaderHash]
-		if selected.Header.IsClosing() || last.position-first.position >= deferredStepBytes ||
+		if selected.Header.IsClosing() || last.position-first.position >= maxBytes ||
 			next.Header.Height-first.header.Height >= deferredStepBlocks {
 			break
 		}
@@ -130,17 +158,20 @@ func (c *Chain) selectStep() *protocol.CertifiedHeader {
 // advanceDeferred starts the next step. It reads and decodes the blocks off the loop, and executes them on it.
 func (c *Chain) advanceDeferred(now time.Time) {
 	q := &c.deferred
-	if len(q.headers) == 0 || !q.isIdle(now) || c.checkPinnedRecords() != nil || c.checkNoForgery() != nil {
+	if len(q.headers) == 0 || !q.isIdle(now) || !q.startedAt.IsZero() || now.Before(q.pausedUntil) ||
+		c.checkPinnedRecords() != nil || c.checkNoForgery() != nil {
 		return
 	}
-	step := c.selectStep()
+	step := c.selectStep(now)
 	path, _ := c.findPath(step.Certificate.Vote.HeaderHash) // finalizeNow repeats an error.
 	path = slices.DeleteFunc(path[:min(len(path), 2*deferredStepBlocks)], func(pending *pendingBlock) bool { return pending.block != nil })
 	positions, blocks := make([]store.Position, len(path)), make([]*protocol.Block, len(path))
 	for index, pending := range path {
 		positions[index] = pending.position
 	}
-	q.isRunning = true
+	if q.isRunning = true; q.isYielding(now) {
+		q.startedAt = now
+	}
 	c.startJob(func() error {
 		for index, position := range positions {
 			if block := new(protocol.Block); c.store.BlockLog.Decode(position, block) == nil { // So does loadBlock.

@@ -55,8 +55,12 @@ func (c *Chain) releaseID(id uint64) { delete(c.maintenance.reservations, id) }
 
 // Tick starts the background jobs that are due, and returns when to call it again. It is cheap when nothing is due.
 func (c *Chain) Tick(now time.Time) time.Time {
+	c.updatePause(now)
 	c.Maintain(now)
 	deadline := now.Add(flushInterval)
+	if c.deferred.pausedUntil.After(now) {
+		deadline = peer.PickEarliest(deadline, c.deferred.pausedUntil)
+	}
 	for _, paced := range [...]*task{&c.maintenance.checkpoint, &c.scrubber.task, &c.signatures.task} {
 		if paced.nextAt.After(now) {
 			deadline = peer.PickEarliest(deadline, paced.nextAt)

@@ -84,6 +84,7 @@ func (a *application) StoreProposal(
 	}
 	a.storedBlocks[hash] = storedBlock{header.Height, parentHash, block.Body.BatchIDs}
 	a.isExecuting = true
+	a.chain.YieldExecution(now)
 	return header, nil
 }
 

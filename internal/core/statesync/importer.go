@@ -191,7 +191,9 @@ func (s *Syncer) applyRun(now time.Time, run *queuedRun, blocks []*protocol.Bloc
 	if err := s.chain.ImportRun(&run.Run, blocks, s.config.HasUnverified); err != nil {
 		return err
 	}
-	run.isApplied = true
+	if run.isApplied = true; s.config.HasUnverified != nil && s.follower.hasReachedTip {
+		s.chain.YieldExecution(now) // A validator can vote again as soon as it has stored the newest block.
+	}
 	if run.Last.Ancestor != nil {
 		s.importer.provedHeight = run.getLastHeight()
 		return nil
