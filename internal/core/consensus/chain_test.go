@@ -27,6 +27,7 @@ type testChain struct {
 	catchUpSources []peer.ID
 	fetchedHolders []peer.ID // Of the last FetchBlock.
 	executionCount int
+	storedCount    int
 	blockSyncCount int
 	mirrorCount    int
 	servedAt       time.Time     // When the last block with work was committed.
@@ -164,11 +165,24 @@ func (h *testChain) ExecuteProposal(now time.Time, _ peer.ID, parentHash protoco
 	h.headers[protocol.HashValue(header)], h.executedAt = header, now
 	h.executionCount++
 	execution := Execution{Header: header, Workload: Workload{VerificationTime: c.blockCost}}
-	execution.FillShare = c.fillShare
+	execution.FillShare, execution.EncodeResult = c.fillShare, func() []byte { return codec.Encode(header) }
 	if holdsWork(header) {
 		execution.ExecutedShare = 1
 	}
 	return execution, nil
+}
+
+func (h *testChain) StoreProposal(_ time.Time, _ peer.ID, _ protocol.Hash, _ []byte, majority *Majority) (*protocol.Header, error) {
+	if !h.node.cluster.storesProposals {
+		return nil, errors.New("storesProposals is false")
+	}
+	header := new(protocol.Header)
+	if codec.Decode(majority.Result, header) != nil || protocol.HashValue(header) != majority.Votes.Vote.HeaderHash {
+		return nil, errors.New("result is not the header of the majority")
+	}
+	h.headers[protocol.HashValue(header)] = header
+	h.storedCount++
+	return header, nil
 }
 
 func holdsWork(header *protocol.Header) bool { return header.Time%2 == 0 }

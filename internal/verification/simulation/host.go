@@ -46,6 +46,7 @@ type host struct {
 	restartAt time.Duration
 	isRetired bool // Stopped for good.
 	isPaused  bool
+	slow      slowState
 	// dropsProposals loses every message of this host that carries a proposal.
 	dropsProposals bool
 	// impairmentCount counts the active faults under which no promise counts on this host.
@@ -233,7 +234,7 @@ func (p *process) openReplica() (*replica.Replica, error) {
 		},
 		Signer: signer, SignerDirectory: signerDirectory, IsRestored: h.disk.needsRestoredFlag,
 		ReadCreationTime: func(string) time.Time { return startTime.Add(h.disk.copiedAt) },
-		Network:          p, Compute: p, Random: random, Logger: logger,
+		Network:          p, Compute: computeExecutor{p}, Random: random, Logger: logger,
 		MaxCatchUpBytes: s.plan.maxCatchUpBytes, Instances: p, RestartOrder: h.restartOrder, AbandonedBranch: h.abandonedBranch,
 	})
 }

@@ -39,6 +39,7 @@ type process struct {
 
 	tickAt        time.Duration // Zero unless a Tick is scheduled.
 	idleTickCount int
+	isStepDelayed bool
 
 	sendsUntilCrash int // Zero unless a fault has set it.
 	newestVotes     sentVotes
@@ -123,8 +124,8 @@ func (p *process) runTick(now time.Time) {
 	p.scheduleTick(delay)
 }
 
-// Go implements peer.Executor. Jobs finish in any order.
-func (p *process) Go(work func(), done func(now time.Time)) {
+// startJob lets jobs finish in any order.
+func (p *process) startJob(work func(), done func(now time.Time)) {
 	s := p.host.shard
 	s.RunAfter(drawDuration(s.random, 100*time.Microsecond, max(5*time.Millisecond, p.host.disk.maxLatency)), func() {
 		p.runOnLoop(func(time.Time) {
