@@ -77,9 +77,8 @@ func TestMemberDoesNotSignAnInvalidMajority(t *testing.T) {
 			}
 		},
 		"a signer beyond the committee": func(majority *Majority) {
-			if !majority.Votes.HasSigner(6) {
-				majority.Votes.AddSignature(6, protocol.Signature{})
-			}
+			keepSigners(majority, 2, 3, 4, 5)
+			majority.Votes.AddSignature(6, protocol.Signature{})
 		},
 		"another parent view": func(majority *Majority) { majority.Votes.Vote.ParentView-- },
 		"another header":      func(majority *Majority) { majority.Result = codec.Encode(&protocol.Header{Height: 1}) },
