@@ -55,6 +55,9 @@ func (c *Chain) updatePause(now time.Time) {
 // YieldExecution declares that the caller stores and signs new blocks, for which a slow machine must leave it most of the time.
 func (c *Chain) YieldExecution(now time.Time) { c.deferred.yieldedAt = now }
 
+// ResumeExecution ends the effect of YieldExecution, because the caller waits for the execution.
+func (c *Chain) ResumeExecution() { c.deferred.yieldedAt = time.Time{} }
+
 // GetDeferredTip returns the newest finalization that waits for execution, or nil. Every block up to it is stored.
 func (c *Chain) GetDeferredTip() *protocol.CertifiedHeader {
 	if headers := c.deferred.headers; len(headers) > 0 {
