@@ -35,6 +35,7 @@ type deferredQueue struct {
 	yieldedAt   time.Time
 	pausedUntil time.Time
 	wasStepLong bool
+	isPartial   bool      // The last step left blocks uncommitted, whose records no checkpoint can free.
 	startedAt   time.Time // Of a yielding step, until the first Tick after it.
 }
 
@@ -158,15 +159,33 @@ func (c *Chain) selectStep(now time.Time) *protocol.CertifiedHeader {
 	return selected
 }
 
+// limitStep returns the next unexecuted blocks of path within yieldingStepBytes, and the last of them unless that ends path. One
+// finalization of a sync response covers many blocks.
+func (c *Chain) limitStep(path []*pendingBlock) (limited []*pendingBlock, partialEnd *pendingBlock) {
+	for index := 0; len(path) > 0 && index < len(c.speculative) && c.speculative[index].Version.Hash == path[0].hash; index++ {
+		path = path[1:]
+	}
+	for index := 1; index < len(path); index++ {
+		if path[index].position-path[0].position >= yieldingStepBytes {
+			return path[:index], path[index-1]
+		}
+	}
+	return path, nil
+}
+
 // advanceDeferred starts the next step. It reads and decodes the blocks off the loop, and executes them on it.
 func (c *Chain) advanceDeferred(now time.Time) {
 	q := &c.deferred
 	if len(q.headers) == 0 || !q.isIdle(now) || !q.startedAt.IsZero() || now.Before(q.pausedUntil) ||
-		c.checkPinnedRecords() != nil || c.checkNoForgery() != nil {
+		(!q.isPartial && c.checkPinnedRecords() != nil) || c.checkNoForgery() != nil {
 		return
 	}
 	step := c.selectStep(now)
 	path, _ := c.findPath(step.Certificate.Vote.HeaderHash) // finalizeNow repeats an error.
+	var partialEnd *pendingBlock
+	if q.isYielding(now) {
+		path, partialEnd = c.limitStep(path)
+	}
 	path = slices.DeleteFunc(path[:min(len(path), 2*deferredStepBlocks)], func(pending *pendingBlock) bool { return pending.block != nil })
 	positions, blocks := make([]store.Position, len(path)), make([]*protocol.Block, len(path))
 	for index, pending := range path {
@@ -186,8 +205,13 @@ func (c *Chain) advanceDeferred(now time.Time) {
 		for index, pending := range path {
 			pending.block = cmp.Or(pending.block, blocks[index])
 		}
-		err := c.finalizeNow(now, &step.Certificate)
-		if q.isRunning = false; err != nil {
+		var err error
+		if partialEnd == nil {
+			err = c.finalizeNow(now, &step.Certificate)
+		} else if c.pending[partialEnd.hash] != nil {
+			err = c.moveHead(partialEnd.hash, c.state.Replay)
+		}
+		if q.isRunning, q.isPartial = false, partialEnd != nil; err != nil {
 			q.nextAt = now.Add(retryInterval)
 		}
 		if err != nil && !errors.Is(err, store.ErrBufferFull) {

@@ -56,6 +56,43 @@ func TestStoredBlocksAreExecutedInBoundedSteps(t *testing.T) {
 	node.RequireHistory()
 }
 
+func TestYieldingExecutionSplitsAFinalizationAndKeepsItsShare(t *testing.T) {
+	const tipHeight, stepTime = 8, 10 * time.Millisecond
+	reference, hasQueuedInput := newReference(t), true
+	for range tipHeight {
+		var transfers []*protocol.Transaction
+		for range 1200 {
+			transfers = append(transfers, reference.SignTransfer(reference.GetAccount(1), reference.GetAccount(2).Address, 1))
+		}
+		reference.AppendTransactions(transfers...)
+	}
+	node := chaintest.NewNode(t, reference, chain.Config{HasQueuedInput: func() bool { return hasQueuedInput }})
+	node.YieldExecution(node.Now)
+	for height := uint64(1); height <= tipHeight; height++ {
+		storeBlock(t, node, height, height == tipHeight)
+	}
+	runJobsAfter := func(delay time.Duration) (headHeight uint64) {
+		node.Now = node.Now.Add(delay)
+		node.Tick(node.Now)
+		node.RunJobs()
+		return node.State().Head().Header.Height
+	}
+	firstHeight := runJobsAfter(0)
+	require.Positive(t, firstHeight)
+	require.Equal(t, firstHeight, runJobsAfter(stepTime), "the pause begins")
+	require.Equal(t, firstHeight, runJobsAfter(6*stepTime))
+	secondHeight := runJobsAfter(stepTime)
+	require.Greater(t, secondHeight, firstHeight, "the execution keeps an eighth of the time")
+	require.Zero(t, node.GetHeight())
+
+	hasQueuedInput = false
+	for range tipHeight {
+		runJobsAfter(stepTime)
+	}
+	require.EqualValues(t, tipHeight, node.GetHeight())
+	node.RequireHistory()
+}
+
 func TestFinalizationCannotSkipTheEndOfAnEpoch(t *testing.T) {
 	reference := buildSignedEpochs(t)
 	node := chaintest.NewNode(t, reference, chain.Config{})

@@ -18,6 +18,7 @@ const (
 	// One job verifies blocks until their cost reaches signatureJobCost. A transaction costs 1, and a block signatureBlockCost.
 	signatureJobCost   = 4096
 	signatureBlockCost = 16
+	yieldingJobCost    = 512 // See YieldExecution.
 	// Beyond maxUncheckedRanges, the last range also takes the blocks that were verified.
 	maxUncheckedRanges = 1024
 	// The pause after a job is as long as the job. It is busyPauseFactor times as long if an unchecked block was committed within
@@ -104,9 +105,13 @@ func (c *Chain) startSignatureCheck(now time.Time) {
 		return
 	}
 	var checkedEnd, forgedHeight uint64
+	maxCost := signatureJobCost
+	if c.deferred.isYielding(now) {
+		maxCost = yieldingJobCost
+	}
 	s.isRunning = true
 	c.startJob(func() (err error) {
-		checkedEnd, forgedHeight, err = c.verifyBlocks(heights)
+		checkedEnd, forgedHeight, err = c.verifyBlocks(heights, maxCost)
 		return err
 	}, func(doneAt time.Time, err error) {
 		s.isRunning, s.nextAt = false, doneAt.Add(s.computePause(doneAt, doneAt.Sub(now)))
@@ -132,10 +137,10 @@ func (s *signatureChecker) computePause(now time.Time, jobDuration time.Duration
 }
 
 // verifyBlocks verifies the first blocks of heights, and returns the height below which they are valid. It runs off the loop.
-func (c *Chain) verifyBlocks(heights store.Range) (checkedEnd, forgedHeight uint64, err error) {
+func (c *Chain) verifyBlocks(heights store.Range, maxCost int) (checkedEnd, forgedHeight uint64, err error) {
 	var transactions []*protocol.Transaction
 	var endIndexes []int // In transactions, for each block.
-	for height := heights.Begin; height < heights.End && len(transactions)+len(endIndexes)*signatureBlockCost < signatureJobCost; height++ {
+	for height := heights.Begin; height < heights.End && len(transactions)+len(endIndexes)*signatureBlockCost < maxCost; height++ {
 		block, err := c.ReadBlock(height)
 		if err != nil && len(endIndexes) == 0 {
 			return heights.Begin, 0, err
