@@ -31,6 +31,12 @@ func (p *Pool) isVerifierJobDue(now time.Time) bool {
 	if p.verifier.activeJobCount >= p.config.VerifierCount {
 		return false
 	}
+	if p.isStoring {
+		return slices.ContainsFunc(p.sources, func(queue *source) bool {
+			return queue.isGateway && len(queue.entries) > 0 && isUnverified(queue.entries[0]) &&
+				now.Sub(queue.getWaitingSince()) >= maxVerificationDelay
+		})
+	}
 	transactionCount := 0
 	for _, queue := range p.sources {
 		for _, queued := range queue.entries {

@@ -69,11 +69,13 @@ func (a *application) StoreProposal(
 	if len(proposed.OmittedEntries) > 0 {
 		body.Slices = result.Slices
 	}
-	if err := cmp.Or(a.checkSliceSources(body.Slices), a.checkRestartMarkers(body.Slices)); err != nil {
-		return nil, err
-	}
 	block, err := result.Delta.BuildBlock(header, &body)
 	if err != nil {
+		return nil, err
+	}
+	// The delta can remove the notice or the marker with which the candidates have passed these checks.
+	if err := cmp.Or(a.checker.CheckRestartNotice(parentHash, block.Body.Notices), a.checkSliceSources(block.Body.Slices),
+		a.checkRestartMarkers(block.Body.Slices)); err != nil {
 		return nil, err
 	}
 	if err := a.chain.ImportCertified(block); err != nil {
