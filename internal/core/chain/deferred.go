@@ -46,7 +46,8 @@ func (c *Chain) updatePause(now time.Time) {
 	q := &c.deferred
 	if !q.isRunning && !q.startedAt.IsZero() {
 		duration := now.Sub(q.startedAt)
-		q.pausedUntil, q.startedAt, q.wasStepLong = now.Add(min(busyPauseFactor*duration, maxSignaturePause)), time.Time{}, duration >= longStepTime
+		q.pausedUntil, q.startedAt = now.Add(min(busyPauseFactor*duration, maxSignaturePause)), time.Time{}
+		q.wasStepLong = duration >= longStepTime
 	}
 	if !q.isYielding(now) || (!q.wasStepLong && (c.config.HasQueuedInput == nil || !c.config.HasQueuedInput())) {
 		q.pausedUntil = time.Time{}

@@ -129,7 +129,9 @@ func (e *Engine) verifyMajority(proposal *pendingProposal) error {
 }
 
 // storeProposal stores the block of proposal without executing it. It returns neither a header nor an error without a usable majority.
-func (e *Engine) storeProposal(now time.Time, leader peer.ID, parentHash protocol.Hash, proposal *pendingProposal) (*protocol.Header, error) {
+func (e *Engine) storeProposal(
+	now time.Time, leader peer.ID, parentHash protocol.Hash, proposal *pendingProposal,
+) (*protocol.Header, error) {
 	if proposal.majority == nil {
 		return nil, nil
 	}

@@ -11,7 +11,7 @@ import (
 const (
 	// One seed in slowRunInterval has slow members.
 	slowRunInterval = 4
-	// A slow member needs up to maxSlowVerification for a signature check of its pool, and up to maxSlowExecution for a step of stored blocks.
+	// A slow member needs up to maxSlowVerification for a signature check of its pool, and maxSlowExecution for a step of stored blocks.
 	maxSlowVerification = 5 * time.Second
 	maxSlowExecution    = 400 * time.Millisecond
 )

@@ -13,7 +13,7 @@ import (
 // startShardThatNeedsASlowMember starts a shard whose validator 1 finishes no signature check from 2 s to the end of the fault period.
 // Every quorum needs it from 4 s on.
 func startShardThatNeedsASlowMember(epochDuration time.Duration) (s *shard, slow *host) {
-	s = startShardWithSlowMembers(behaviorTestSeed, "", 1, 1, 2*time.Millisecond, 0, func(p *plan) {
+	s = startShardWithSlowMembers(1, "", 1, 1, 2*time.Millisecond, 0, func(p *plan) {
 		p.faultPeriod, p.epochDuration = 12*time.Second, epochDuration
 	})
 	slow = s.validators[1]

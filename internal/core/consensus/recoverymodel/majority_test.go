@@ -103,7 +103,8 @@ func (m *majorityModel) listSteps(s *majorityState, index int) (next []storingMe
 				storer.storedHeights, storer.accepted[height] = member.storedHeights|bit, block
 			})
 		}
-		isDurable := member.durableHeights == member.storedHeights || (m.mutation == withoutDurableBlock && int(member.executedCount) <= height)
+		isDurable := member.durableHeights == member.storedHeights ||
+			(m.mutation == withoutDurableBlock && int(member.executedCount) <= height)
 		addStep(member.voted[height] == 0 && isDurable && !hasBit(m.byzantine[getEpochOfHeight(height)], int8(index)),
 			func(voter *storingMember) { voter.voted[height] = member.accepted[height] })
 	}
@@ -153,7 +154,8 @@ func (m *majorityModel) searchExhaustively() (violation string, hasTrailingSigne
 // newRetiringModel returns a model in which A is Byzantine, and the key of B leaks once it has left the committee.
 func newRetiringModel(mutation majorityMutation) *majorityModel {
 	return &majorityModel{
-		stakes: [2][majorityMemberCount]int{{31, 23, 23, 23}, {31, 0, 35, 34}}, byzantine: [2]validatorSet{setA, setA | setB}, mutation: mutation,
+		stakes:    [2][majorityMemberCount]int{{31, 23, 23, 23}, {31, 0, 35, 34}},
+		byzantine: [2]validatorSet{setA, setA | setB}, mutation: mutation,
 	}
 }
 
@@ -181,7 +183,9 @@ func TestEveryRuleOfVotesAfterAMajorityIsNeeded(t *testing.T) {
 
 // This is the price of those votes, and outside the fault model.
 func TestByzantineMajorityCanCertifyAnInvalidBlock(t *testing.T) {
-	for mutation, expected := range map[majorityMutation]string{withAllMajorityRules: "an invalid block is certified", withoutMajorityVotes: ""} {
+	for mutation, expected := range map[majorityMutation]string{
+		withAllMajorityRules: "an invalid block is certified", withoutMajorityVotes: "",
+	} {
 		m := newRetiringModel(mutation)
 		m.byzantine[0] = setA | setB
 		violation, _ := m.searchExhaustively()
