@@ -12,7 +12,7 @@ import (
 // failureDetector records when each member was last heard, and how quickly it responds. It outlives epochs.
 type failureDetector struct {
 	links map[peer.ID]*link
-	// resumedAt is the end of the last pause or disconnection of this process, during which it could not hear running members.
+	// resumedAt is the end of the last pause of this process. Messages may have been waiting during it.
 	resumedAt time.Time
 	heardAt   time.Time // The arrival of the newest message of any member.
 }
@@ -20,7 +20,9 @@ type failureDetector struct {
 type link struct {
 	watchedAt time.Time // Messages have been expected since then.
 	heardAt   time.Time // The arrival of the newest message, whatever its epoch, or zero.
-	roundTrip time.Duration
+	// firstPollAt and lastPollAt are the times of the polls that a leader has left without a message, or zero. See pollLeaders.
+	firstPollAt, lastPollAt time.Time
+	roundTrip               time.Duration
 	// retestTime, unless zero, is the PingTime of a ping that tests whether the round trip has really grown.
 	retestTime uint64
 	// hasWithheldNullify lasts until this validator has recovered, so that the member delays the probes of only one epoch.
@@ -36,20 +38,19 @@ func (d *failureDetector) watchMembers(now time.Time, ids []peer.ID) {
 	d.links = links
 }
 
+// recordMessage discards all polls after a time in which nobody was heard, since this validator was probably cut off itself. It would
+// otherwise skip every leader but the first that it hears again.
 func (d *failureDetector) recordMessage(now time.Time, from peer.ID) {
-	if sender := d.links[from]; sender != nil {
-		sender.heardAt, d.heardAt = now, now
+	sender := d.links[from]
+	if sender == nil {
+		return
 	}
-}
-
-// detectReconnection runs before a message is recorded. A validator that has heard nobody, although another leader sends heartbeats,
-// was probably cut off itself. It would otherwise skip every leader but the first that it hears again.
-func (e *Engine) detectReconnection(now time.Time, from peer.ID) {
-	hasOtherLeader := len(e.epoch.leaderIndexes) > 1 || !e.epoch.isLeader(e.epoch.selfIndex)
-	wasCutOff := now.Sub(e.detector.heardAt) >= e.timing.getSilenceTimeout(leaderHeartbeatInterval)
-	if hasOtherLeader && wasCutOff && e.detector.links[from] != nil {
-		e.detector.resumedAt = now
+	if now.Sub(d.heardAt) >= 2*BaseGracePeriod {
+		for _, member := range d.links {
+			member.firstPollAt, member.lastPollAt = time.Time{}, time.Time{}
+		}
 	}
+	sender.heardAt, sender.firstPollAt, sender.lastPollAt, d.heardAt = now, time.Time{}, time.Time{}, now
 }
 
 // getSilenceStart returns the time since which id has sent nothing, although this process was listening.
@@ -60,11 +61,13 @@ func (d *failureDetector) getSilenceStart(id peer.ID) time.Time {
 
 // getSilenceDeadline returns the time from which the member at memberIndex counts as failed.
 func (e *Engine) getSilenceDeadline(memberIndex int) time.Time {
-	heartbeatInterval := pingInterval
-	if e.epoch.isLeader(memberIndex) {
-		heartbeatInterval = leaderHeartbeatInterval
+	id := e.epoch.members[memberIndex].id
+	member, deadline := e.detector.links[id], e.detector.getSilenceStart(id).Add(e.timing.getSilenceTimeout(pingInterval))
+	if member.firstPollAt.IsZero() {
+		return deadline
 	}
-	return e.detector.getSilenceStart(e.epoch.members[memberIndex].id).Add(e.timing.getSilenceTimeout(heartbeatInterval))
+	polledAt := peer.PickLatest(member.firstPollAt, e.detector.resumedAt)
+	return peer.PickEarliest(deadline, polledAt.Add(BaseGracePeriod+max(e.timing.roundTrip, member.roundTrip)))
 }
 
 // isOnline is the one test of whether the member at memberIndex is running and connected. An ignored member is not.
@@ -73,7 +76,7 @@ func (e *Engine) isOnline(now time.Time, memberIndex int) bool {
 		(now.Before(e.getSilenceDeadline(memberIndex)) && !e.offenders.IsIgnored(now, e.epoch.members[memberIndex].id))
 }
 
-// sendHeartbeat broadcasts a ping when one is due. Between pings, a leader broadcasts its status unless another
+// sendHeartbeat broadcasts a ping when one is due. Between pings, the current leader broadcasts its status unless another
 // broadcast has carried it recently.
 func (e *Engine) sendHeartbeat(now time.Time) {
 	epoch := e.epoch
@@ -84,8 +87,29 @@ func (e *Engine) sendHeartbeat(now time.Time) {
 		e.nextPingAt = now.Add(pingInterval)
 		e.broadcastMessage(now, &Message{PingTime: e.getPingTime(now)})
 	}
-	if epoch.isLeader(epoch.selfIndex) && e.pollDeadline(now, epoch.broadcastAt.Add(leaderHeartbeatInterval)) {
+	isLeading := epoch.getLeaderIndex(epoch.view) == epoch.selfIndex
+	if isLeading && e.pollDeadline(now, epoch.broadcastAt.Add(leaderHeartbeatInterval)) {
 		e.broadcastMessage(now, &Message{})
+	}
+	if epoch.round.isNullified || (!isLeading && e.pollDeadline(now, e.detector.getSilenceStart(epoch.getLeader().id).Add(BaseGracePeriod))) {
+		e.pollLeaders(now)
+	}
+}
+
+// pollLeaders runs while the current term may end, and requests a message from every silent leader. Several dead leaders in a row
+// then cost one grace period in all, although the other leaders send no heartbeats.
+func (e *Engine) pollLeaders(now time.Time) {
+	for _, index := range e.epoch.leaderIndexes {
+		id := e.epoch.members[index].id
+		leader := e.detector.links[id]
+		if index == e.epoch.selfIndex {
+			continue
+		}
+		if e.pollDeadline(now, peer.PickLatest(e.detector.getSilenceStart(id), leader.lastPollAt).Add(leaderHeartbeatInterval)) {
+			leader.firstPollAt, leader.lastPollAt = peer.PickEarliest(leader.firstPollAt, now), now
+			e.sendMessage(id, &Message{IsChallenge: true})
+		}
+		e.scheduleTick(now, e.getSilenceDeadline(index))
 	}
 }
 
