@@ -34,9 +34,18 @@ All 36 seeded faults of `TestDoctoredHistoriesFail` are also run beside a lost a
 `scenarios/load-faults.toml` pauses one of four processes for 12 s and kills another. In one run on four cores no promise was violated, and all 23,086 undecided facts named one of the two.
 The same-shard p99 was infinite with their rows, and 165 ms without.
 
-`scenarios/stall-crowd.toml` plans over 400,000 waiting phones, and **has not run at that size**. At a quarter of its rate it ran once, at the lowest priority on a machine that was 63% busy with other work.
+`scenarios/stall-crowd.toml` plans over 400,000 waiting phones, and **one 32-core machine cannot run it**. At a quarter of its rate it ran once, at the lowest priority on a machine that was 63% busy with other work.
 Its 22 processes held about 102,000 waiting phones in 12 GB with `GOGC=50`, and none lacked a file descriptor or a port. The running shard's process had a p99 of 578 ms and a p99 lag of 33 ms. Every transfer settled,
-the last about 30 s after the stall, which violated `LIVENESS`. The full size needs a computed 50 GB and 30 cores for the load alone.
+the last about 30 s after the stall, which violated `LIVENESS`.
+
+The full size ran twice on an otherwise idle machine with 32 cores and 128 GiB, in 82 load processes. Both reports blamed the load, and violated no promise.
+
+| Commit | Settled, of 476,560 | What stood in the way |
+| --- | --- | --- |
+| 766ca49 | 10,462 | The kernel's network code took 54% of the machine. In a further run's profile, 47 to 63% was the search for a free TCP port: all processes shared one source address. |
+| 26da482, with a source address for each process | 14,792 | The processes' peaks added up to 452,731 open phones, in 68 GiB, but most had fallen back to HTTPS: 1.2 million TCP sockets against 56,000 UDP ones, and 320,912 phones lacked a connection. A gateway got 0.11 cores, and had three threads in a run queue. |
+
+A phone without a response opens connections, which starve the gateways further. Whether the load's own start began that, or the gateways' overload, was not separated. The gateways need machines of their own for this scenario.
 
 ## Scale
 

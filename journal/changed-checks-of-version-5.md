@@ -63,3 +63,5 @@ New seeds: 3,000 at 6aa1437, 4,000 at 76c8046, 4,000 at 5155a83 and 2,500 at 4fa
 
 The simulator's batches are too small to be reused, and its downloads rarely defer two finalizations. So 1,000 seeds at e4eceb7 also ran with references in transfers, every batch reused and overwritten at once, runs of 1,500 bytes and two resident blocks.
 None failed. With the overwriting and an outbox that kept its references' pointers, 2 of 16 did.
+
+The fixes 5155a83 and 49dd1e8 were read by a model that did not write them. The first only discounts more logs. The second changes nothing in an epoch without a restart order, whose first view is 1.
