@@ -74,13 +74,16 @@ func (e *exchange) acceptRequest(now time.Time, from path, request *datagram.Req
 	e.receivedAt.Store(now.UnixNano())
 }
 
-// handleRepeat returns the estimated CPU time that request causes.
-func (e *exchange) handleRepeat(now time.Time, from path, request *datagram.Request) time.Duration {
+// handleRepeat returns the estimated CPU time that request causes. A finished exchange handles no request.
+func (e *exchange) handleRepeat(now time.Time, from path, request *datagram.Request) (cost time.Duration, isHandled bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if request.Counter <= e.counter || e.isFinished {
+	if e.isFinished {
+		return 0, false
+	}
+	if request.Counter <= e.counter {
 		e.server.invalidCount.Inc()
-		return readCost
+		return readCost, true
 	}
 	e.server.repeatedCount.Inc()
 	e.acceptRequest(now, from, request)
@@ -94,7 +97,7 @@ func (e *exchange) handleRepeat(now time.Time, from path, request *datagram.Requ
 	default:
 		e.sendReply(datagram.Reply{Stage: datagram.StageDebited, Messages: e.debit})
 	}
-	return repeatCost
+	return repeatCost, true
 }
 
 // start requires the mutex. It sends nothing if a result is due soon.

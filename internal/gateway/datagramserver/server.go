@@ -221,8 +221,11 @@ func (s *Server) handlePacket(packet []byte, from path) time.Duration {
 	candidate := &exchange{server: s, key: computeExchangeKey(&sealed.ID, &keys), id: sealed.ID, replyKey: keys.Reply, session: session}
 	candidate.mutex.Lock()
 	defer candidate.mutex.Unlock()
-	if existing := s.table.findOrAdd(now, candidate); existing != nil {
-		return existing.handleRepeat(now, from, request)
+	// The answer to an exchange's last reply, such as an echoed token, can arrive before that exchange has left the table.
+	for existing := s.table.findOrAdd(now, candidate); existing != nil; existing = s.table.findOrAdd(now, candidate) {
+		if cost, isHandled := existing.handleRepeat(now, from, request); isHandled {
+			return cost
+		}
 	}
 	s.newCount.Inc()
 	candidate.acceptRequest(now, from, request)
