@@ -39,3 +39,10 @@ That is 12,966 core-seconds, so the limit on 32 cores is 405 s.
 No limit, seed or workload changed. One thing did: the core's and the networks' tests of the race pass no longer share a process, so a race between two of those tests on a global variable would go unseen. Subtests still share one.
 
 `make check` tests the changed packages and their importers. For a change to `relay`, which the simulator imports, it took 222 s and 419 core-seconds on four cores that it shared with other work.
+
+## Two flaky tests in the race pass
+
+- **A request that answered an exchange's last reply was dropped,** if it arrived before that exchange had left the gateway's table. That was the product's fault, and cost a phone one retransmission. 23 of 48 loaded processes hung
+  on the test of the address token within five repetitions. The request now starts a new exchange, and 480 repetitions passed.
+- **`TestVoidReceiptIsNotDecodedForEachTransaction` failed in two of three runs.** It takes the minimum of eight measurements. Under the race detector `sync.Pool` drops values at random, and a signature workspace had grown
+  to 5.9 MB, which probably put all eight over the limit. The test now takes up to 512 against the same limit, which the allocation that it guards against exceeds every time. No second reader has checked that change.

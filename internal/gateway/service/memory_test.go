@@ -27,6 +27,16 @@ func measureAllocatedBytes(run func()) uint64 {
 	return byteCount
 }
 
+// requireAllocationBelow requires that the minimum of measureAllocatedBytes is below limitBytes. Under the race detector, sync.Pool drops
+// a quarter of its values at random, so few runs replace no signature workspace of 5.9 MB. What run always allocates still counts.
+func requireAllocationBelow(t *testing.T, limitBytes uint64, run func(), message string) {
+	byteCount := measureAllocatedBytes(run)
+	for sampleCount := 1; sampleCount < 64 && byteCount >= limitBytes; sampleCount++ {
+		byteCount = measureAllocatedBytes(run)
+	}
+	require.Less(t, byteCount, limitBytes, message)
+}
+
 func TestVoidReceiptIsNotDecodedForEachTransaction(t *testing.T) {
 	const rangeCount, decodedBytes = 4096, 4096 * 16
 	f := newFixture(t)
@@ -41,11 +51,11 @@ func TestVoidReceiptIsNotDecodedForEachTransaction(t *testing.T) {
 		unsigned = append(unsigned, signed[index].Sign(f.source.GetAccount(2).Key))
 	}
 	for expectedRefusal, transactions := range map[string][]*protocol.Transaction{"": signed, "WRONG_KEY": unsigned} {
-		require.Less(t, measureAllocatedBytes(func() {
+		requireAllocationBelow(t, submission.ExaminedPerMessage*decodedBytes/2, func() {
 			for _, response := range f.submit(transactions...)() {
 				require.Equal(t, expectedRefusal, response.refusal)
 			}
-		}), uint64(submission.ExaminedPerMessage*decodedBytes/2), expectedRefusal)
+		}, expectedRefusal)
 	}
 }
 
