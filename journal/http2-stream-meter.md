@@ -14,6 +14,9 @@ ones with a handler of its own, and a valid one that the limiter refused waited 
 A connection over its share is not read, instead of being closed at once, because an honest burst can arrive faster than its goroutines start. The same frames show the body bytes that no handler has read:
 those received, less the connection's window updates. They had been bounded only by 4 MiB per connection.
 
+Two connections of one honest client closed each other at first, when their bursts filled the pool for over 100 ms: `TestClaimedStreamsCanExceedThePool` failed in 9 of 480 runs on starved cores, because Go's client
+sometimes opens a second connection. A connection now waits its 2 s before it revokes a lease of its own source. Restarting a lease's idle time at each claim was rejected, since a flood could do that too.
+
 `ServeConn` is deprecated without a replacement. From Go 1.27 on x/net implements it on net/http, and `TestBlockedStreamsDoNotExhaustAServer` will show whether the hook still works.
 
 ## Slow readers

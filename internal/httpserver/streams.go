@@ -127,13 +127,16 @@ func (m *streamMeter) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
+// waitForCapacity closes another connection of the same source only after the timeout, because honest bursts drain by themselves.
 func (m *streamMeter) waitForCapacity() bool {
 	for deadline := time.Now().Add(streamWaitTimeout); time.Now().Before(deadline) && m.connection.ctx.Err() == nil; {
 		if time.Sleep(fullPollInterval); m.chargeInput(nil) {
 			return true
 		}
 	}
-	return false
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.connection.ctx.Err() == nil && m.growLease((*fairshare.Lease).Resize)
 }
 
 // chargeInput reports false if the connection's source has used up its share.
@@ -141,6 +144,11 @@ func (m *streamMeter) chargeInput(data []byte) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.input.scanFrames(data, m.recordClientFrame)
+	return m.growLease((*fairshare.Lease).ResizeSparingSource)
+}
+
+// growLease requires the mutex.
+func (m *streamMeter) growLease(resize func(*fairshare.Lease, int64) bool) bool {
 	charge := m.computeCharge()
 	if charge <= m.leasedBytes {
 		m.shrinkLease()
@@ -154,7 +162,7 @@ func (m *streamMeter) chargeInput(data []byte) bool {
 		m.lease = c.listener.streamPool.NewLease(c.listener.SelectSource(c.GetRemoteAddress().Addr()), func() { _ = c.Close() })
 		m.lease.SetIdle(true) // An ordinary connection returns its lease within milliseconds.
 	}
-	if !m.lease.Resize(int64(charge)) {
+	if !resize(m.lease, int64(charge)) {
 		return false
 	}
 	m.leasedBytes = charge

@@ -215,6 +215,20 @@ func TestClaimedStreamsCanExceedThePool(t *testing.T) {
 	require.Eventually(t, func() bool { return server.listener.streamPool.GetUsage() == 0 }, ReadTimeout/2, time.Millisecond)
 }
 
+func TestConnectionWaitsBeforeItClosesAnotherOfItsSource(t *testing.T) {
+	const fullStreamCount = (minStreamPoolBytes + freeStreamBytes) / streamBytes
+	server := startHTTP2Server(t, func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
+	older := server.sendFrom(1, encodeStreams(t, validFields, fullStreamCount, 0))
+	require.Eventually(t, func() bool {
+		return server.listener.streamPool.GetUsage() > minStreamPoolBytes-streamBytes
+	}, ReadTimeout/2, time.Millisecond)
+	time.Sleep(2 * minIdleUnit)
+	start := time.Now()
+	server.sendFrom(1, encodeStreams(t, validFields, 10, 0))
+	requireClosed(t, older)
+	require.GreaterOrEqual(t, time.Since(start), streamWaitTimeout)
+}
+
 func TestScannerFindsFramesInAnyDivision(t *testing.T) {
 	type visit struct {
 		streamID, length, windowIncrement uint32

@@ -77,7 +77,12 @@ func (p *Pool) NewLease(source Source, revoke func()) *Lease {
 
 // Resize sets the lease's size, which must be positive. It reports false, and leaves the size unchanged, if the
 // source has used up its share or the lease has ended.
-func (l *Lease) Resize(size int64) bool {
+func (l *Lease) Resize(size int64) bool { return l.resize(size, true) }
+
+// ResizeSparingSource is like Resize, but revokes no other lease of the same source. It is for a caller that can wait for those.
+func (l *Lease) ResizeSparingSource(size int64) bool { return l.resize(size, false) }
+
+func (l *Lease) resize(size int64, canRevokeOwnSource bool) bool {
 	p := l.pool
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -90,7 +95,7 @@ func (l *Lease) Resize(size int64) bool {
 			requestedUsage += requester.usage
 		}
 		victim, weightedUsage := p.selectVictim(time.Now())
-		if victim == l || weightedUsage <= float64(requestedUsage) {
+		if victim == l || (victim.source == l.source && !canRevokeOwnSource) || weightedUsage <= float64(requestedUsage) {
 			return false
 		}
 		victim.end()
