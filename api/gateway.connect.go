@@ -42,6 +42,8 @@ const (
 	// GatewayServiceWatchCreditsProcedure is the fully-qualified name of the GatewayService's
 	// WatchCredits RPC.
 	GatewayServiceWatchCreditsProcedure = "/nalora.v1.GatewayService/WatchCredits"
+	// GatewayServiceExchangeProcedure is the fully-qualified name of the GatewayService's Exchange RPC.
+	GatewayServiceExchangeProcedure = "/nalora.v1.GatewayService/Exchange"
 	// GatewayServiceGetReceiptProcedure is the fully-qualified name of the GatewayService's GetReceipt
 	// RPC.
 	GatewayServiceGetReceiptProcedure = "/nalora.v1.GatewayService/GetReceipt"
@@ -82,12 +84,19 @@ type GatewayServiceClient interface {
 	// Submit admits transactions whose senders are on this shard, and streams one refusal or one
 	// receipt for each. The stream ends when all have a result, after 60 s at the latest. Closing it
 	// withdraws nothing.
+	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
 	Submit(context.Context, *SubmitRequest) (*connect.ServerStreamForClient[SubmitResponse], error)
 	// SubmitOne is Submit for one transaction, for clients without streaming. A refusal is an error.
 	SubmitOne(context.Context, *SubmitOneRequest) (*SubmitOneResponse, error)
 	// WatchCredits streams the credit receipts of cross-shard transfers whose recipients are on this
 	// shard. The stream ends when all have a result.
 	WatchCredits(context.Context, *WatchCreditsRequest) (*connect.ServerStreamForClient[WatchCreditsResponse], error)
+	// Exchange is Submit and WatchCredits for any number of requests on one HTTP/2 stream. It numbers their elements consecutively
+	// from 0, modulo 2^32, and starts with an empty response. It ends when the requests have ended, or none has come for 60 s, and all
+	// elements have a result.
+	// buf:lint:ignore RPC_RESPONSE_STANDARD_NAME
+	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
+	Exchange(context.Context) (*connect.BidiStreamForClientSimple[ExchangeRequest, SubmitResponse], error)
 	// GetReceipt returns the sender's receipt of a transaction on its source shard, or the credit
 	// receipt on the destination of a cross-shard transfer.
 	GetReceipt(context.Context, *GetReceiptRequest) (*GetReceiptResponse, error)
@@ -142,6 +151,12 @@ func NewGatewayServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+GatewayServiceWatchCreditsProcedure,
 			connect.WithSchema(gatewayServiceMethods.ByName("WatchCredits")),
+			connect.WithClientOptions(opts...),
+		),
+		exchange: connect.NewClient[ExchangeRequest, SubmitResponse](
+			httpClient,
+			baseURL+GatewayServiceExchangeProcedure,
+			connect.WithSchema(gatewayServiceMethods.ByName("Exchange")),
 			connect.WithClientOptions(opts...),
 		),
 		getReceipt: connect.NewClient[GetReceiptRequest, GetReceiptResponse](
@@ -227,6 +242,7 @@ type gatewayServiceClient struct {
 	submit           *connect.Client[SubmitRequest, SubmitResponse]
 	submitOne        *connect.Client[SubmitOneRequest, SubmitOneResponse]
 	watchCredits     *connect.Client[WatchCreditsRequest, WatchCreditsResponse]
+	exchange         *connect.Client[ExchangeRequest, SubmitResponse]
 	getReceipt       *connect.Client[GetReceiptRequest, GetReceiptResponse]
 	getNonceReceipt  *connect.Client[GetNonceReceiptRequest, GetNonceReceiptResponse]
 	getKeyReceipt    *connect.Client[GetKeyReceiptRequest, GetKeyReceiptResponse]
@@ -257,6 +273,11 @@ func (c *gatewayServiceClient) SubmitOne(ctx context.Context, req *SubmitOneRequ
 // WatchCredits calls nalora.v1.GatewayService.WatchCredits.
 func (c *gatewayServiceClient) WatchCredits(ctx context.Context, req *WatchCreditsRequest) (*connect.ServerStreamForClient[WatchCreditsResponse], error) {
 	return c.watchCredits.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// Exchange calls nalora.v1.GatewayService.Exchange.
+func (c *gatewayServiceClient) Exchange(ctx context.Context) (*connect.BidiStreamForClientSimple[ExchangeRequest, SubmitResponse], error) {
+	return c.exchange.CallBidiStreamSimple(ctx)
 }
 
 // GetReceipt calls nalora.v1.GatewayService.GetReceipt.
@@ -355,12 +376,19 @@ type GatewayServiceHandler interface {
 	// Submit admits transactions whose senders are on this shard, and streams one refusal or one
 	// receipt for each. The stream ends when all have a result, after 60 s at the latest. Closing it
 	// withdraws nothing.
+	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
 	Submit(context.Context, *SubmitRequest, *connect.ServerStream[SubmitResponse]) error
 	// SubmitOne is Submit for one transaction, for clients without streaming. A refusal is an error.
 	SubmitOne(context.Context, *SubmitOneRequest) (*SubmitOneResponse, error)
 	// WatchCredits streams the credit receipts of cross-shard transfers whose recipients are on this
 	// shard. The stream ends when all have a result.
 	WatchCredits(context.Context, *WatchCreditsRequest, *connect.ServerStream[WatchCreditsResponse]) error
+	// Exchange is Submit and WatchCredits for any number of requests on one HTTP/2 stream. It numbers their elements consecutively
+	// from 0, modulo 2^32, and starts with an empty response. It ends when the requests have ended, or none has come for 60 s, and all
+	// elements have a result.
+	// buf:lint:ignore RPC_RESPONSE_STANDARD_NAME
+	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
+	Exchange(context.Context, *connect.BidiStream[ExchangeRequest, SubmitResponse]) error
 	// GetReceipt returns the sender's receipt of a transaction on its source shard, or the credit
 	// receipt on the destination of a cross-shard transfer.
 	GetReceipt(context.Context, *GetReceiptRequest) (*GetReceiptResponse, error)
@@ -411,6 +439,12 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 		GatewayServiceWatchCreditsProcedure,
 		svc.WatchCredits,
 		connect.WithSchema(gatewayServiceMethods.ByName("WatchCredits")),
+		connect.WithHandlerOptions(opts...),
+	)
+	gatewayServiceExchangeHandler := connect.NewBidiStreamHandler(
+		GatewayServiceExchangeProcedure,
+		svc.Exchange,
+		connect.WithSchema(gatewayServiceMethods.ByName("Exchange")),
 		connect.WithHandlerOptions(opts...),
 	)
 	gatewayServiceGetReceiptHandler := connect.NewUnaryHandlerSimple(
@@ -496,6 +530,8 @@ func NewGatewayServiceHandler(svc GatewayServiceHandler, opts ...connect.Handler
 			gatewayServiceSubmitOneHandler.ServeHTTP(w, r)
 		case GatewayServiceWatchCreditsProcedure:
 			gatewayServiceWatchCreditsHandler.ServeHTTP(w, r)
+		case GatewayServiceExchangeProcedure:
+			gatewayServiceExchangeHandler.ServeHTTP(w, r)
 		case GatewayServiceGetReceiptProcedure:
 			gatewayServiceGetReceiptHandler.ServeHTTP(w, r)
 		case GatewayServiceGetNonceReceiptProcedure:
@@ -537,6 +573,10 @@ func (UnimplementedGatewayServiceHandler) SubmitOne(context.Context, *SubmitOneR
 
 func (UnimplementedGatewayServiceHandler) WatchCredits(context.Context, *WatchCreditsRequest, *connect.ServerStream[WatchCreditsResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("nalora.v1.GatewayService.WatchCredits is not implemented"))
+}
+
+func (UnimplementedGatewayServiceHandler) Exchange(context.Context, *connect.BidiStream[ExchangeRequest, SubmitResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("nalora.v1.GatewayService.Exchange is not implemented"))
 }
 
 func (UnimplementedGatewayServiceHandler) GetReceipt(context.Context, *GetReceiptRequest) (*GetReceiptResponse, error) {

@@ -923,6 +923,69 @@ func (x *WatchCreditsResponse) GetResults() []*ProvenReceipts {
 	return nil
 }
 
+// An ExchangeRequest has at most 4,096 elements. Its transactions are numbered before its credits. An empty one keeps the stream open.
+type ExchangeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// protocol.Transaction.
+	Transactions [][]byte       `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	Credits      []*CreditQuery `protobuf:"bytes,2,rep,name=credits,proto3" json:"credits,omitempty"`
+	// As in SubmitRequest.
+	SkipArchive   bool `protobuf:"varint,3,opt,name=skip_archive,json=skipArchive,proto3" json:"skip_archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExchangeRequest) Reset() {
+	*x = ExchangeRequest{}
+	mi := &file_nalora_v1_gateway_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExchangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExchangeRequest) ProtoMessage() {}
+
+func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_nalora_v1_gateway_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
+func (*ExchangeRequest) Descriptor() ([]byte, []int) {
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ExchangeRequest) GetTransactions() [][]byte {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+func (x *ExchangeRequest) GetCredits() []*CreditQuery {
+	if x != nil {
+		return x.Credits
+	}
+	return nil
+}
+
+func (x *ExchangeRequest) GetSkipArchive() bool {
+	if x != nil {
+		return x.SkipArchive
+	}
+	return false
+}
+
 type GetReceiptRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Hexadecimal. Knowing the ID authorizes reading the receipt.
@@ -933,7 +996,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[11]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1008,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[11]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1021,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{11}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetReceiptRequest) GetTransactionId() string {
@@ -979,7 +1042,7 @@ type GetReceiptResponse struct {
 
 func (x *GetReceiptResponse) Reset() {
 	*x = GetReceiptResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[12]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1054,7 @@ func (x *GetReceiptResponse) String() string {
 func (*GetReceiptResponse) ProtoMessage() {}
 
 func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[12]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1067,7 @@ func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptResponse.ProtoReflect.Descriptor instead.
 func (*GetReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{12}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetReceiptResponse) GetReceiptProof() []byte {
@@ -1032,7 +1095,7 @@ type GetNonceReceiptRequest struct {
 
 func (x *GetNonceReceiptRequest) Reset() {
 	*x = GetNonceReceiptRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[13]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1107,7 @@ func (x *GetNonceReceiptRequest) String() string {
 func (*GetNonceReceiptRequest) ProtoMessage() {}
 
 func (x *GetNonceReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[13]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1120,7 @@ func (x *GetNonceReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNonceReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetNonceReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{13}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetNonceReceiptRequest) GetToken() []byte {
@@ -1085,7 +1148,7 @@ type GetNonceReceiptResponse struct {
 
 func (x *GetNonceReceiptResponse) Reset() {
 	*x = GetNonceReceiptResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[14]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1160,7 @@ func (x *GetNonceReceiptResponse) String() string {
 func (*GetNonceReceiptResponse) ProtoMessage() {}
 
 func (x *GetNonceReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[14]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1173,7 @@ func (x *GetNonceReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNonceReceiptResponse.ProtoReflect.Descriptor instead.
 func (*GetNonceReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{14}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetNonceReceiptResponse) GetReceiptProof() []byte {
@@ -1139,7 +1202,7 @@ type GetKeyReceiptRequest struct {
 
 func (x *GetKeyReceiptRequest) Reset() {
 	*x = GetKeyReceiptRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[15]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1214,7 @@ func (x *GetKeyReceiptRequest) String() string {
 func (*GetKeyReceiptRequest) ProtoMessage() {}
 
 func (x *GetKeyReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[15]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1227,7 @@ func (x *GetKeyReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetKeyReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{15}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetKeyReceiptRequest) GetToken() []byte {
@@ -1192,7 +1255,7 @@ type GetKeyReceiptResponse struct {
 
 func (x *GetKeyReceiptResponse) Reset() {
 	*x = GetKeyReceiptResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[16]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1267,7 @@ func (x *GetKeyReceiptResponse) String() string {
 func (*GetKeyReceiptResponse) ProtoMessage() {}
 
 func (x *GetKeyReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[16]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1280,7 @@ func (x *GetKeyReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetKeyReceiptResponse.ProtoReflect.Descriptor instead.
 func (*GetKeyReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{16}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetKeyReceiptResponse) GetReceiptProof() []byte {
@@ -1252,7 +1315,7 @@ type ListPaymentKeysRequest struct {
 
 func (x *ListPaymentKeysRequest) Reset() {
 	*x = ListPaymentKeysRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[17]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1327,7 @@ func (x *ListPaymentKeysRequest) String() string {
 func (*ListPaymentKeysRequest) ProtoMessage() {}
 
 func (x *ListPaymentKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[17]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1340,7 @@ func (x *ListPaymentKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPaymentKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListPaymentKeysRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{17}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListPaymentKeysRequest) GetToken() []byte {
@@ -1325,7 +1388,7 @@ type ListPaymentKeysResponse struct {
 
 func (x *ListPaymentKeysResponse) Reset() {
 	*x = ListPaymentKeysResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[18]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1400,7 @@ func (x *ListPaymentKeysResponse) String() string {
 func (*ListPaymentKeysResponse) ProtoMessage() {}
 
 func (x *ListPaymentKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[18]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1413,7 @@ func (x *ListPaymentKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPaymentKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListPaymentKeysResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{18}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListPaymentKeysResponse) GetPaymentKeys() []byte {
@@ -1374,7 +1437,7 @@ type FindAccountsRequest struct {
 
 func (x *FindAccountsRequest) Reset() {
 	*x = FindAccountsRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[19]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1449,7 @@ func (x *FindAccountsRequest) String() string {
 func (*FindAccountsRequest) ProtoMessage() {}
 
 func (x *FindAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[19]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1462,7 @@ func (x *FindAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAccountsRequest.ProtoReflect.Descriptor instead.
 func (*FindAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{19}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FindAccountsRequest) GetAddresses() []byte {
@@ -1435,7 +1498,7 @@ type FindAccountsResponse struct {
 
 func (x *FindAccountsResponse) Reset() {
 	*x = FindAccountsResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[20]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1510,7 @@ func (x *FindAccountsResponse) String() string {
 func (*FindAccountsResponse) ProtoMessage() {}
 
 func (x *FindAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[20]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1523,7 @@ func (x *FindAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAccountsResponse.ProtoReflect.Descriptor instead.
 func (*FindAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{20}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FindAccountsResponse) GetExists() []byte {
@@ -1484,14 +1547,16 @@ type GetAccountRequest struct {
 	// The height of the highest header that the client has accepted, or 0.
 	CheckpointHeight uint64 `protobuf:"varint,2,opt,name=checkpoint_height,json=checkpointHeight,proto3" json:"checkpoint_height,omitempty"`
 	// The gateway waits up to 2 s until it has reached both this height and checkpoint_height.
-	MinHeight     uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	MinHeight uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	// Also prove the tariff.
+	WithTariff    bool `protobuf:"varint,4,opt,name=with_tariff,json=withTariff,proto3" json:"with_tariff,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[21]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1568,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[21]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1581,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{21}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetAccountRequest) GetToken() []byte {
@@ -1540,6 +1605,13 @@ func (x *GetAccountRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *GetAccountRequest) GetWithTariff() bool {
+	if x != nil {
+		return x.WithTariff
+	}
+	return false
+}
+
 type GetAccountResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// protocol.AccountView under the newest header.
@@ -1550,13 +1622,15 @@ type GetAccountResponse struct {
 	HighestNonce    uint64         `protobuf:"varint,5,opt,name=highest_nonce,json=highestNonce,proto3" json:"highest_nonce,omitempty"`
 	EntryCount      uint64         `protobuf:"varint,6,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
 	PaymentKeyCount uint64         `protobuf:"varint,7,opt,name=payment_key_count,json=paymentKeyCount,proto3" json:"payment_key_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// protocol.TariffProof under the same header, if the request has with_tariff.
+	TariffProof   []byte `protobuf:"bytes,8,opt,name=tariff_proof,json=tariffProof,proto3" json:"tariff_proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[22]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1642,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[22]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1655,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{22}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetAccountResponse) GetAccountView() []byte {
@@ -1633,6 +1707,13 @@ func (x *GetAccountResponse) GetPaymentKeyCount() uint64 {
 	return 0
 }
 
+func (x *GetAccountResponse) GetTariffProof() []byte {
+	if x != nil {
+		return x.TariffProof
+	}
+	return nil
+}
+
 type StreamEntriesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// protocol.ReadToken, which names the account.
@@ -1657,7 +1738,7 @@ type StreamEntriesRequest struct {
 
 func (x *StreamEntriesRequest) Reset() {
 	*x = StreamEntriesRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[23]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1750,7 @@ func (x *StreamEntriesRequest) String() string {
 func (*StreamEntriesRequest) ProtoMessage() {}
 
 func (x *StreamEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[23]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1763,7 @@ func (x *StreamEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEntriesRequest.ProtoReflect.Descriptor instead.
 func (*StreamEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{23}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StreamEntriesRequest) GetToken() []byte {
@@ -1753,7 +1834,7 @@ type StreamEntriesResponse struct {
 
 func (x *StreamEntriesResponse) Reset() {
 	*x = StreamEntriesResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[24]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1846,7 @@ func (x *StreamEntriesResponse) String() string {
 func (*StreamEntriesResponse) ProtoMessage() {}
 
 func (x *StreamEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[24]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1859,7 @@ func (x *StreamEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamEntriesResponse.ProtoReflect.Descriptor instead.
 func (*StreamEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{24}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StreamEntriesResponse) GetReceipts() [][]byte {
@@ -1818,7 +1899,7 @@ type GetPeerCommitteeRequest struct {
 
 func (x *GetPeerCommitteeRequest) Reset() {
 	*x = GetPeerCommitteeRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[25]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1911,7 @@ func (x *GetPeerCommitteeRequest) String() string {
 func (*GetPeerCommitteeRequest) ProtoMessage() {}
 
 func (x *GetPeerCommitteeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[25]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1924,7 @@ func (x *GetPeerCommitteeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPeerCommitteeRequest.ProtoReflect.Descriptor instead.
 func (*GetPeerCommitteeRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{25}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetPeerCommitteeRequest) GetPeerShard() uint32 {
@@ -1863,7 +1944,7 @@ type GetPeerCommitteeResponse struct {
 
 func (x *GetPeerCommitteeResponse) Reset() {
 	*x = GetPeerCommitteeResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[26]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1956,7 @@ func (x *GetPeerCommitteeResponse) String() string {
 func (*GetPeerCommitteeResponse) ProtoMessage() {}
 
 func (x *GetPeerCommitteeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[26]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1969,7 @@ func (x *GetPeerCommitteeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPeerCommitteeResponse.ProtoReflect.Descriptor instead.
 func (*GetPeerCommitteeResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{26}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetPeerCommitteeResponse) GetPeerCommitteeProof() []byte {
@@ -1911,7 +1992,7 @@ type Currency struct {
 
 func (x *Currency) Reset() {
 	*x = Currency{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[27]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2004,7 @@ func (x *Currency) String() string {
 func (*Currency) ProtoMessage() {}
 
 func (x *Currency) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[27]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2017,7 @@ func (x *Currency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Currency.ProtoReflect.Descriptor instead.
 func (*Currency) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{27}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Currency) GetCode() string {
@@ -1961,7 +2042,7 @@ type GetTariffRequest struct {
 
 func (x *GetTariffRequest) Reset() {
 	*x = GetTariffRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[28]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2054,7 @@ func (x *GetTariffRequest) String() string {
 func (*GetTariffRequest) ProtoMessage() {}
 
 func (x *GetTariffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[28]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2067,7 @@ func (x *GetTariffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTariffRequest.ProtoReflect.Descriptor instead.
 func (*GetTariffRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{28}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{29}
 }
 
 type GetTariffResponse struct {
@@ -2001,7 +2082,7 @@ type GetTariffResponse struct {
 
 func (x *GetTariffResponse) Reset() {
 	*x = GetTariffResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[29]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2094,7 @@ func (x *GetTariffResponse) String() string {
 func (*GetTariffResponse) ProtoMessage() {}
 
 func (x *GetTariffResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[29]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2107,7 @@ func (x *GetTariffResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTariffResponse.ProtoReflect.Descriptor instead.
 func (*GetTariffResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{29}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetTariffResponse) GetTariffProof() []byte {
@@ -2065,7 +2146,7 @@ type ChannelSummary struct {
 
 func (x *ChannelSummary) Reset() {
 	*x = ChannelSummary{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[30]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2158,7 @@ func (x *ChannelSummary) String() string {
 func (*ChannelSummary) ProtoMessage() {}
 
 func (x *ChannelSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[30]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2171,7 @@ func (x *ChannelSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelSummary.ProtoReflect.Descriptor instead.
 func (*ChannelSummary) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{30}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ChannelSummary) GetPeerShard() uint32 {
@@ -2137,7 +2218,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[31]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2230,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[31]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2243,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{31}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetStatusRequest) GetIncludeMembers() bool {
@@ -2212,7 +2293,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[32]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2224,7 +2305,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[32]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2237,7 +2318,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{32}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetStatusResponse) GetNetworkId() string {
@@ -2401,7 +2482,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[33]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2494,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[33]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2507,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{33}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Condition) GetCode() string {
@@ -2479,7 +2560,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[34]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2572,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[34]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2585,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *MemberStatus) GetNodeKey() string {
@@ -2580,7 +2661,7 @@ type WatchHeadersRequest struct {
 
 func (x *WatchHeadersRequest) Reset() {
 	*x = WatchHeadersRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[35]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2673,7 @@ func (x *WatchHeadersRequest) String() string {
 func (*WatchHeadersRequest) ProtoMessage() {}
 
 func (x *WatchHeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[35]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2686,7 @@ func (x *WatchHeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchHeadersRequest.ProtoReflect.Descriptor instead.
 func (*WatchHeadersRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WatchHeadersRequest) GetAfterHeight() uint64 {
@@ -2625,7 +2706,7 @@ type WatchHeadersResponse struct {
 
 func (x *WatchHeadersResponse) Reset() {
 	*x = WatchHeadersResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[36]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2718,7 @@ func (x *WatchHeadersResponse) String() string {
 func (*WatchHeadersResponse) ProtoMessage() {}
 
 func (x *WatchHeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[36]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2731,7 @@ func (x *WatchHeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchHeadersResponse.ProtoReflect.Descriptor instead.
 func (*WatchHeadersResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{36}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WatchHeadersResponse) GetHeaders() []*HeaderArrival {
@@ -2678,7 +2759,7 @@ type HeaderArrival struct {
 
 func (x *HeaderArrival) Reset() {
 	*x = HeaderArrival{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[37]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2690,7 +2771,7 @@ func (x *HeaderArrival) String() string {
 func (*HeaderArrival) ProtoMessage() {}
 
 func (x *HeaderArrival) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[37]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2703,7 +2784,7 @@ func (x *HeaderArrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeaderArrival.ProtoReflect.Descriptor instead.
 func (*HeaderArrival) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{37}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HeaderArrival) GetCertifiedHeader() []byte {
@@ -2805,7 +2886,11 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\fskip_archive\x18\x02 \x01(\bR\vskipArchive\"{\n" +
 	"\x14WatchCreditsResponse\x12.\n" +
 	"\brefusals\x18\x01 \x03(\v2\x12.nalora.v1.RefusalR\brefusals\x123\n" +
-	"\aresults\x18\x02 \x03(\v2\x19.nalora.v1.ProvenReceiptsR\aresults\":\n" +
+	"\aresults\x18\x02 \x03(\v2\x19.nalora.v1.ProvenReceiptsR\aresults\"\x8a\x01\n" +
+	"\x0fExchangeRequest\x12\"\n" +
+	"\ftransactions\x18\x01 \x03(\fR\ftransactions\x120\n" +
+	"\acredits\x18\x02 \x03(\v2\x16.nalora.v1.CreditQueryR\acredits\x12!\n" +
+	"\fskip_archive\x18\x03 \x01(\bR\vskipArchive\":\n" +
 	"\x11GetReceiptRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\tR\rtransactionId\"n\n" +
 	"\x12GetReceiptResponse\x12#\n" +
@@ -2841,12 +2926,14 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\fR\x03key\"G\n" +
 	"\x14FindAccountsResponse\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\fR\x06exists\x12\x17\n" +
-	"\ahas_key\x18\x02 \x01(\bR\x06hasKey\"u\n" +
+	"\ahas_key\x18\x02 \x01(\bR\x06hasKey\"\x96\x01\n" +
 	"\x11GetAccountRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12+\n" +
 	"\x11checkpoint_height\x18\x02 \x01(\x04R\x10checkpointHeight\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x03 \x01(\x04R\tminHeight\"\x8d\x02\n" +
+	"min_height\x18\x03 \x01(\x04R\tminHeight\x12\x1f\n" +
+	"\vwith_tariff\x18\x04 \x01(\bR\n" +
+	"withTariff\"\xb0\x02\n" +
 	"\x12GetAccountResponse\x12!\n" +
 	"\faccount_view\x18\x01 \x01(\fR\vaccountView\x120\n" +
 	"\x06header\x18\x02 \x01(\v2\x18.nalora.v1.HeaderSummaryR\x06header\x12\x16\n" +
@@ -2855,7 +2942,8 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\rhighest_nonce\x18\x05 \x01(\x04R\fhighestNonce\x12\x1f\n" +
 	"\ventry_count\x18\x06 \x01(\x04R\n" +
 	"entryCount\x12*\n" +
-	"\x11payment_key_count\x18\a \x01(\x04R\x0fpaymentKeyCount\"\x8b\x02\n" +
+	"\x11payment_key_count\x18\a \x01(\x04R\x0fpaymentKeyCount\x12!\n" +
+	"\ftariff_proof\x18\b \x01(\fR\vtariffProof\"\x8b\x02\n" +
 	"\x14StreamEntriesRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12\"\n" +
@@ -2982,11 +3070,12 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\x1cREFUSAL_CODE_FEE_ABOVE_LIMIT\x10\x19\x12\x17\n" +
 	"\x13REFUSAL_CODE_FROZEN\x10\x1a\x12\x1c\n" +
 	"\x18REFUSAL_CODE_DAILY_LIMIT\x10\x1b\x12 \n" +
-	"\x1cREFUSAL_CODE_ARCHIVE_SKIPPED\x10\x1c2\xa3\t\n" +
+	"\x1cREFUSAL_CODE_ARCHIVE_SKIPPED\x10\x1c2\xea\t\n" +
 	"\x0eGatewayService\x12?\n" +
 	"\x06Submit\x12\x18.nalora.v1.SubmitRequest\x1a\x19.nalora.v1.SubmitResponse0\x01\x12K\n" +
 	"\tSubmitOne\x12\x1b.nalora.v1.SubmitOneRequest\x1a\x1c.nalora.v1.SubmitOneResponse\"\x03\x90\x02\x02\x12Q\n" +
-	"\fWatchCredits\x12\x1e.nalora.v1.WatchCreditsRequest\x1a\x1f.nalora.v1.WatchCreditsResponse0\x01\x12N\n" +
+	"\fWatchCredits\x12\x1e.nalora.v1.WatchCreditsRequest\x1a\x1f.nalora.v1.WatchCreditsResponse0\x01\x12E\n" +
+	"\bExchange\x12\x1a.nalora.v1.ExchangeRequest\x1a\x19.nalora.v1.SubmitResponse(\x010\x01\x12N\n" +
 	"\n" +
 	"GetReceipt\x12\x1c.nalora.v1.GetReceiptRequest\x1a\x1d.nalora.v1.GetReceiptResponse\"\x03\x90\x02\x02\x12]\n" +
 	"\x0fGetNonceReceipt\x12!.nalora.v1.GetNonceReceiptRequest\x1a\".nalora.v1.GetNonceReceiptResponse\"\x03\x90\x02\x02\x12W\n" +
@@ -3014,7 +3103,7 @@ func file_nalora_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_nalora_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_nalora_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_nalora_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_nalora_v1_gateway_proto_goTypes = []any{
 	(RefusalCode)(0),                 // 0: nalora.v1.RefusalCode
 	(*Refusal)(nil),                  // 1: nalora.v1.Refusal
@@ -3028,33 +3117,34 @@ var file_nalora_v1_gateway_proto_goTypes = []any{
 	(*CreditQuery)(nil),              // 9: nalora.v1.CreditQuery
 	(*WatchCreditsRequest)(nil),      // 10: nalora.v1.WatchCreditsRequest
 	(*WatchCreditsResponse)(nil),     // 11: nalora.v1.WatchCreditsResponse
-	(*GetReceiptRequest)(nil),        // 12: nalora.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),       // 13: nalora.v1.GetReceiptResponse
-	(*GetNonceReceiptRequest)(nil),   // 14: nalora.v1.GetNonceReceiptRequest
-	(*GetNonceReceiptResponse)(nil),  // 15: nalora.v1.GetNonceReceiptResponse
-	(*GetKeyReceiptRequest)(nil),     // 16: nalora.v1.GetKeyReceiptRequest
-	(*GetKeyReceiptResponse)(nil),    // 17: nalora.v1.GetKeyReceiptResponse
-	(*ListPaymentKeysRequest)(nil),   // 18: nalora.v1.ListPaymentKeysRequest
-	(*ListPaymentKeysResponse)(nil),  // 19: nalora.v1.ListPaymentKeysResponse
-	(*FindAccountsRequest)(nil),      // 20: nalora.v1.FindAccountsRequest
-	(*FindAccountsResponse)(nil),     // 21: nalora.v1.FindAccountsResponse
-	(*GetAccountRequest)(nil),        // 22: nalora.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),       // 23: nalora.v1.GetAccountResponse
-	(*StreamEntriesRequest)(nil),     // 24: nalora.v1.StreamEntriesRequest
-	(*StreamEntriesResponse)(nil),    // 25: nalora.v1.StreamEntriesResponse
-	(*GetPeerCommitteeRequest)(nil),  // 26: nalora.v1.GetPeerCommitteeRequest
-	(*GetPeerCommitteeResponse)(nil), // 27: nalora.v1.GetPeerCommitteeResponse
-	(*Currency)(nil),                 // 28: nalora.v1.Currency
-	(*GetTariffRequest)(nil),         // 29: nalora.v1.GetTariffRequest
-	(*GetTariffResponse)(nil),        // 30: nalora.v1.GetTariffResponse
-	(*ChannelSummary)(nil),           // 31: nalora.v1.ChannelSummary
-	(*GetStatusRequest)(nil),         // 32: nalora.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),        // 33: nalora.v1.GetStatusResponse
-	(*Condition)(nil),                // 34: nalora.v1.Condition
-	(*MemberStatus)(nil),             // 35: nalora.v1.MemberStatus
-	(*WatchHeadersRequest)(nil),      // 36: nalora.v1.WatchHeadersRequest
-	(*WatchHeadersResponse)(nil),     // 37: nalora.v1.WatchHeadersResponse
-	(*HeaderArrival)(nil),            // 38: nalora.v1.HeaderArrival
+	(*ExchangeRequest)(nil),          // 12: nalora.v1.ExchangeRequest
+	(*GetReceiptRequest)(nil),        // 13: nalora.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),       // 14: nalora.v1.GetReceiptResponse
+	(*GetNonceReceiptRequest)(nil),   // 15: nalora.v1.GetNonceReceiptRequest
+	(*GetNonceReceiptResponse)(nil),  // 16: nalora.v1.GetNonceReceiptResponse
+	(*GetKeyReceiptRequest)(nil),     // 17: nalora.v1.GetKeyReceiptRequest
+	(*GetKeyReceiptResponse)(nil),    // 18: nalora.v1.GetKeyReceiptResponse
+	(*ListPaymentKeysRequest)(nil),   // 19: nalora.v1.ListPaymentKeysRequest
+	(*ListPaymentKeysResponse)(nil),  // 20: nalora.v1.ListPaymentKeysResponse
+	(*FindAccountsRequest)(nil),      // 21: nalora.v1.FindAccountsRequest
+	(*FindAccountsResponse)(nil),     // 22: nalora.v1.FindAccountsResponse
+	(*GetAccountRequest)(nil),        // 23: nalora.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),       // 24: nalora.v1.GetAccountResponse
+	(*StreamEntriesRequest)(nil),     // 25: nalora.v1.StreamEntriesRequest
+	(*StreamEntriesResponse)(nil),    // 26: nalora.v1.StreamEntriesResponse
+	(*GetPeerCommitteeRequest)(nil),  // 27: nalora.v1.GetPeerCommitteeRequest
+	(*GetPeerCommitteeResponse)(nil), // 28: nalora.v1.GetPeerCommitteeResponse
+	(*Currency)(nil),                 // 29: nalora.v1.Currency
+	(*GetTariffRequest)(nil),         // 30: nalora.v1.GetTariffRequest
+	(*GetTariffResponse)(nil),        // 31: nalora.v1.GetTariffResponse
+	(*ChannelSummary)(nil),           // 32: nalora.v1.ChannelSummary
+	(*GetStatusRequest)(nil),         // 33: nalora.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),        // 34: nalora.v1.GetStatusResponse
+	(*Condition)(nil),                // 35: nalora.v1.Condition
+	(*MemberStatus)(nil),             // 36: nalora.v1.MemberStatus
+	(*WatchHeadersRequest)(nil),      // 37: nalora.v1.WatchHeadersRequest
+	(*WatchHeadersResponse)(nil),     // 38: nalora.v1.WatchHeadersResponse
+	(*HeaderArrival)(nil),            // 39: nalora.v1.HeaderArrival
 }
 var file_nalora_v1_gateway_proto_depIdxs = []int32{
 	0,  // 0: nalora.v1.Refusal.code:type_name -> nalora.v1.RefusalCode
@@ -3064,53 +3154,56 @@ var file_nalora_v1_gateway_proto_depIdxs = []int32{
 	9,  // 4: nalora.v1.WatchCreditsRequest.credits:type_name -> nalora.v1.CreditQuery
 	1,  // 5: nalora.v1.WatchCreditsResponse.refusals:type_name -> nalora.v1.Refusal
 	2,  // 6: nalora.v1.WatchCreditsResponse.results:type_name -> nalora.v1.ProvenReceipts
-	4,  // 7: nalora.v1.GetReceiptResponse.receipt:type_name -> nalora.v1.ReceiptSummary
-	4,  // 8: nalora.v1.GetNonceReceiptResponse.receipt:type_name -> nalora.v1.ReceiptSummary
-	4,  // 9: nalora.v1.GetKeyReceiptResponse.receipt:type_name -> nalora.v1.ReceiptSummary
-	3,  // 10: nalora.v1.GetAccountResponse.header:type_name -> nalora.v1.HeaderSummary
-	28, // 11: nalora.v1.GetTariffResponse.currency:type_name -> nalora.v1.Currency
-	3,  // 12: nalora.v1.GetStatusResponse.header:type_name -> nalora.v1.HeaderSummary
-	31, // 13: nalora.v1.GetStatusResponse.channels:type_name -> nalora.v1.ChannelSummary
-	28, // 14: nalora.v1.GetStatusResponse.currency:type_name -> nalora.v1.Currency
-	34, // 15: nalora.v1.GetStatusResponse.conditions:type_name -> nalora.v1.Condition
-	35, // 16: nalora.v1.GetStatusResponse.members:type_name -> nalora.v1.MemberStatus
-	34, // 17: nalora.v1.MemberStatus.conditions:type_name -> nalora.v1.Condition
-	38, // 18: nalora.v1.WatchHeadersResponse.headers:type_name -> nalora.v1.HeaderArrival
-	3,  // 19: nalora.v1.HeaderArrival.header:type_name -> nalora.v1.HeaderSummary
-	31, // 20: nalora.v1.HeaderArrival.channels:type_name -> nalora.v1.ChannelSummary
-	5,  // 21: nalora.v1.GatewayService.Submit:input_type -> nalora.v1.SubmitRequest
-	7,  // 22: nalora.v1.GatewayService.SubmitOne:input_type -> nalora.v1.SubmitOneRequest
-	10, // 23: nalora.v1.GatewayService.WatchCredits:input_type -> nalora.v1.WatchCreditsRequest
-	12, // 24: nalora.v1.GatewayService.GetReceipt:input_type -> nalora.v1.GetReceiptRequest
-	14, // 25: nalora.v1.GatewayService.GetNonceReceipt:input_type -> nalora.v1.GetNonceReceiptRequest
-	16, // 26: nalora.v1.GatewayService.GetKeyReceipt:input_type -> nalora.v1.GetKeyReceiptRequest
-	18, // 27: nalora.v1.GatewayService.ListPaymentKeys:input_type -> nalora.v1.ListPaymentKeysRequest
-	22, // 28: nalora.v1.GatewayService.GetAccount:input_type -> nalora.v1.GetAccountRequest
-	20, // 29: nalora.v1.GatewayService.FindAccounts:input_type -> nalora.v1.FindAccountsRequest
-	24, // 30: nalora.v1.GatewayService.StreamEntries:input_type -> nalora.v1.StreamEntriesRequest
-	26, // 31: nalora.v1.GatewayService.GetPeerCommittee:input_type -> nalora.v1.GetPeerCommitteeRequest
-	29, // 32: nalora.v1.GatewayService.GetTariff:input_type -> nalora.v1.GetTariffRequest
-	32, // 33: nalora.v1.GatewayService.GetStatus:input_type -> nalora.v1.GetStatusRequest
-	36, // 34: nalora.v1.GatewayService.WatchHeaders:input_type -> nalora.v1.WatchHeadersRequest
-	6,  // 35: nalora.v1.GatewayService.Submit:output_type -> nalora.v1.SubmitResponse
-	8,  // 36: nalora.v1.GatewayService.SubmitOne:output_type -> nalora.v1.SubmitOneResponse
-	11, // 37: nalora.v1.GatewayService.WatchCredits:output_type -> nalora.v1.WatchCreditsResponse
-	13, // 38: nalora.v1.GatewayService.GetReceipt:output_type -> nalora.v1.GetReceiptResponse
-	15, // 39: nalora.v1.GatewayService.GetNonceReceipt:output_type -> nalora.v1.GetNonceReceiptResponse
-	17, // 40: nalora.v1.GatewayService.GetKeyReceipt:output_type -> nalora.v1.GetKeyReceiptResponse
-	19, // 41: nalora.v1.GatewayService.ListPaymentKeys:output_type -> nalora.v1.ListPaymentKeysResponse
-	23, // 42: nalora.v1.GatewayService.GetAccount:output_type -> nalora.v1.GetAccountResponse
-	21, // 43: nalora.v1.GatewayService.FindAccounts:output_type -> nalora.v1.FindAccountsResponse
-	25, // 44: nalora.v1.GatewayService.StreamEntries:output_type -> nalora.v1.StreamEntriesResponse
-	27, // 45: nalora.v1.GatewayService.GetPeerCommittee:output_type -> nalora.v1.GetPeerCommitteeResponse
-	30, // 46: nalora.v1.GatewayService.GetTariff:output_type -> nalora.v1.GetTariffResponse
-	33, // 47: nalora.v1.GatewayService.GetStatus:output_type -> nalora.v1.GetStatusResponse
-	37, // 48: nalora.v1.GatewayService.WatchHeaders:output_type -> nalora.v1.WatchHeadersResponse
-	35, // [35:49] is the sub-list for method output_type
-	21, // [21:35] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	9,  // 7: nalora.v1.ExchangeRequest.credits:type_name -> nalora.v1.CreditQuery
+	4,  // 8: nalora.v1.GetReceiptResponse.receipt:type_name -> nalora.v1.ReceiptSummary
+	4,  // 9: nalora.v1.GetNonceReceiptResponse.receipt:type_name -> nalora.v1.ReceiptSummary
+	4,  // 10: nalora.v1.GetKeyReceiptResponse.receipt:type_name -> nalora.v1.ReceiptSummary
+	3,  // 11: nalora.v1.GetAccountResponse.header:type_name -> nalora.v1.HeaderSummary
+	29, // 12: nalora.v1.GetTariffResponse.currency:type_name -> nalora.v1.Currency
+	3,  // 13: nalora.v1.GetStatusResponse.header:type_name -> nalora.v1.HeaderSummary
+	32, // 14: nalora.v1.GetStatusResponse.channels:type_name -> nalora.v1.ChannelSummary
+	29, // 15: nalora.v1.GetStatusResponse.currency:type_name -> nalora.v1.Currency
+	35, // 16: nalora.v1.GetStatusResponse.conditions:type_name -> nalora.v1.Condition
+	36, // 17: nalora.v1.GetStatusResponse.members:type_name -> nalora.v1.MemberStatus
+	35, // 18: nalora.v1.MemberStatus.conditions:type_name -> nalora.v1.Condition
+	39, // 19: nalora.v1.WatchHeadersResponse.headers:type_name -> nalora.v1.HeaderArrival
+	3,  // 20: nalora.v1.HeaderArrival.header:type_name -> nalora.v1.HeaderSummary
+	32, // 21: nalora.v1.HeaderArrival.channels:type_name -> nalora.v1.ChannelSummary
+	5,  // 22: nalora.v1.GatewayService.Submit:input_type -> nalora.v1.SubmitRequest
+	7,  // 23: nalora.v1.GatewayService.SubmitOne:input_type -> nalora.v1.SubmitOneRequest
+	10, // 24: nalora.v1.GatewayService.WatchCredits:input_type -> nalora.v1.WatchCreditsRequest
+	12, // 25: nalora.v1.GatewayService.Exchange:input_type -> nalora.v1.ExchangeRequest
+	13, // 26: nalora.v1.GatewayService.GetReceipt:input_type -> nalora.v1.GetReceiptRequest
+	15, // 27: nalora.v1.GatewayService.GetNonceReceipt:input_type -> nalora.v1.GetNonceReceiptRequest
+	17, // 28: nalora.v1.GatewayService.GetKeyReceipt:input_type -> nalora.v1.GetKeyReceiptRequest
+	19, // 29: nalora.v1.GatewayService.ListPaymentKeys:input_type -> nalora.v1.ListPaymentKeysRequest
+	23, // 30: nalora.v1.GatewayService.GetAccount:input_type -> nalora.v1.GetAccountRequest
+	21, // 31: nalora.v1.GatewayService.FindAccounts:input_type -> nalora.v1.FindAccountsRequest
+	25, // 32: nalora.v1.GatewayService.StreamEntries:input_type -> nalora.v1.StreamEntriesRequest
+	27, // 33: nalora.v1.GatewayService.GetPeerCommittee:input_type -> nalora.v1.GetPeerCommitteeRequest
+	30, // 34: nalora.v1.GatewayService.GetTariff:input_type -> nalora.v1.GetTariffRequest
+	33, // 35: nalora.v1.GatewayService.GetStatus:input_type -> nalora.v1.GetStatusRequest
+	37, // 36: nalora.v1.GatewayService.WatchHeaders:input_type -> nalora.v1.WatchHeadersRequest
+	6,  // 37: nalora.v1.GatewayService.Submit:output_type -> nalora.v1.SubmitResponse
+	8,  // 38: nalora.v1.GatewayService.SubmitOne:output_type -> nalora.v1.SubmitOneResponse
+	11, // 39: nalora.v1.GatewayService.WatchCredits:output_type -> nalora.v1.WatchCreditsResponse
+	6,  // 40: nalora.v1.GatewayService.Exchange:output_type -> nalora.v1.SubmitResponse
+	14, // 41: nalora.v1.GatewayService.GetReceipt:output_type -> nalora.v1.GetReceiptResponse
+	16, // 42: nalora.v1.GatewayService.GetNonceReceipt:output_type -> nalora.v1.GetNonceReceiptResponse
+	18, // 43: nalora.v1.GatewayService.GetKeyReceipt:output_type -> nalora.v1.GetKeyReceiptResponse
+	20, // 44: nalora.v1.GatewayService.ListPaymentKeys:output_type -> nalora.v1.ListPaymentKeysResponse
+	24, // 45: nalora.v1.GatewayService.GetAccount:output_type -> nalora.v1.GetAccountResponse
+	22, // 46: nalora.v1.GatewayService.FindAccounts:output_type -> nalora.v1.FindAccountsResponse
+	26, // 47: nalora.v1.GatewayService.StreamEntries:output_type -> nalora.v1.StreamEntriesResponse
+	28, // 48: nalora.v1.GatewayService.GetPeerCommittee:output_type -> nalora.v1.GetPeerCommitteeResponse
+	31, // 49: nalora.v1.GatewayService.GetTariff:output_type -> nalora.v1.GetTariffResponse
+	34, // 50: nalora.v1.GatewayService.GetStatus:output_type -> nalora.v1.GetStatusResponse
+	38, // 51: nalora.v1.GatewayService.WatchHeaders:output_type -> nalora.v1.WatchHeadersResponse
+	37, // [37:52] is the sub-list for method output_type
+	22, // [22:37] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_nalora_v1_gateway_proto_init() }
@@ -3124,7 +3217,7 @@ func file_nalora_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nalora_v1_gateway_proto_rawDesc), len(file_nalora_v1_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -613,6 +613,43 @@ func (x *WatchCreditsResponse) GetResults() []*ProvenReceipts {
 	return nil
 }
 
+// An ExchangeRequest has at most 4,096 elements. Its transactions are numbered before its credits. An empty one keeps the stream open.
+type ExchangeRequest struct {
+	unknownFields []byte
+	// protocol.Transaction.
+	Transactions [][]byte       `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	Credits      []*CreditQuery `protobuf:"bytes,2,rep,name=credits,proto3" json:"credits,omitempty"`
+	// As in SubmitRequest.
+	SkipArchive bool `protobuf:"varint,3,opt,name=skip_archive,json=skipArchive,proto3" json:"skipArchive,omitempty"`
+}
+
+func (x *ExchangeRequest) Reset() {
+	*x = ExchangeRequest{}
+}
+
+func (*ExchangeRequest) ProtoMessage() {}
+
+func (x *ExchangeRequest) GetTransactions() [][]byte {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+func (x *ExchangeRequest) GetCredits() []*CreditQuery {
+	if x != nil {
+		return x.Credits
+	}
+	return nil
+}
+
+func (x *ExchangeRequest) GetSkipArchive() bool {
+	if x != nil {
+		return x.SkipArchive
+	}
+	return false
+}
+
 type GetReceiptRequest struct {
 	unknownFields []byte
 	// Hexadecimal. Knowing the ID authorizes reading the receipt.
@@ -915,6 +952,8 @@ type GetAccountRequest struct {
 	CheckpointHeight uint64 `protobuf:"varint,2,opt,name=checkpoint_height,json=checkpointHeight,proto3" json:"checkpointHeight,omitempty"`
 	// The gateway waits up to 2 s until it has reached both this height and checkpoint_height.
 	MinHeight uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"minHeight,omitempty"`
+	// Also prove the tariff.
+	WithTariff bool `protobuf:"varint,4,opt,name=with_tariff,json=withTariff,proto3" json:"withTariff,omitempty"`
 }
 
 func (x *GetAccountRequest) Reset() {
@@ -944,6 +983,13 @@ func (x *GetAccountRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *GetAccountRequest) GetWithTariff() bool {
+	if x != nil {
+		return x.WithTariff
+	}
+	return false
+}
+
 type GetAccountResponse struct {
 	unknownFields []byte
 	// protocol.AccountView under the newest header.
@@ -954,6 +1000,8 @@ type GetAccountResponse struct {
 	HighestNonce    uint64         `protobuf:"varint,5,opt,name=highest_nonce,json=highestNonce,proto3" json:"highestNonce,omitempty"`
 	EntryCount      uint64         `protobuf:"varint,6,opt,name=entry_count,json=entryCount,proto3" json:"entryCount,omitempty"`
 	PaymentKeyCount uint64         `protobuf:"varint,7,opt,name=payment_key_count,json=paymentKeyCount,proto3" json:"paymentKeyCount,omitempty"`
+	// protocol.TariffProof under the same header, if the request has with_tariff.
+	TariffProof []byte `protobuf:"bytes,8,opt,name=tariff_proof,json=tariffProof,proto3" json:"tariffProof,omitempty"`
 }
 
 func (x *GetAccountResponse) Reset() {
@@ -1009,6 +1057,13 @@ func (x *GetAccountResponse) GetPaymentKeyCount() uint64 {
 		return x.PaymentKeyCount
 	}
 	return 0
+}
+
+func (x *GetAccountResponse) GetTariffProof() []byte {
+	if x != nil {
+		return x.TariffProof
+	}
+	return nil
 }
 
 type StreamEntriesRequest struct {
@@ -2330,6 +2385,62 @@ func (m *WatchCreditsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	return len(dAtA) - i, nil
 }
 
+func (m *ExchangeRequest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ExchangeRequest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ExchangeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.SkipArchive {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.SkipArchive)
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.Credits) > 0 {
+		for iNdEx := len(m.Credits) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Credits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if len(m.Transactions) > 0 {
+		for iNdEx := len(m.Transactions) - 1; iNdEx >= 0; iNdEx-- {
+			i = protobuf_go_lite.EncodeBytes(dAtA, i, m.Transactions[iNdEx])
+			i--
+			dAtA[i] = 0xa
+		}
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *GetReceiptRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2804,6 +2915,11 @@ func (m *GetAccountRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.WithTariff {
+		i = protobuf_go_lite.EncodeBool(dAtA, i, m.WithTariff)
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.MinHeight != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.MinHeight))
 		i--
@@ -2850,6 +2966,11 @@ func (m *GetAccountResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.TariffProof) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.TariffProof)
+		i--
+		dAtA[i] = 0x42
 	}
 	if m.PaymentKeyCount != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PaymentKeyCount))
@@ -3948,6 +4069,22 @@ func (m *WatchCreditsResponse) SizeVT() (n int) {
 	return n
 }
 
+func (m *ExchangeRequest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeBytesSlice(1, m.Transactions)
+	for _, e := range m.Credits {
+		l = e.SizeVT()
+		n += protobuf_go_lite.SizeMessage(1, l)
+	}
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.SkipArchive)
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *GetReceiptRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4088,6 +4225,7 @@ func (m *GetAccountRequest) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.Token)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.CheckpointHeight)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MinHeight)
+	n += protobuf_go_lite.SizeBoolNonZero(1, m.WithTariff)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4108,6 +4246,7 @@ func (m *GetAccountResponse) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.HighestNonce)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EntryCount)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.PaymentKeyCount)
+	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.TariffProof)
 	n += len(m.unknownFields)
 	return n
 }
@@ -5266,6 +5405,80 @@ func (m *WatchCreditsResponse) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *ExchangeRequest) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ExchangeRequest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ExchangeRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Transactions", wireType)
+			}
+			var v []byte
+			v, iNdEx, err = protobuf_go_lite.DecodeBytes(dAtA, iNdEx, true)
+			if err != nil {
+				return err
+			}
+			m.Transactions = append(m.Transactions, v)
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Credits", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Credits = append(m.Credits, &CreditQuery{})
+			if err := m.Credits[len(m.Credits)-1].UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipArchive", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.SkipArchive = bool(v)
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *GetReceiptRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -5932,6 +6145,16 @@ func (m *GetAccountRequest) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithTariff", wireType)
+			}
+			var v bool
+			v, iNdEx, err = protobuf_go_lite.DecodeVarintBool(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.WithTariff = bool(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -6039,6 +6262,14 @@ func (m *GetAccountResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PaymentKeyCount = 0
 			m.PaymentKeyCount, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TariffProof", wireType)
+			}
+			m.TariffProof, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.TariffProof, dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

@@ -35,6 +35,8 @@ type Grant struct {
 	Keys   Keys
 	Ticket []byte
 	Port   uint16 // The gateway's UDP port, or 0 for the port of its URL.
+	// LifetimeSeconds is the time for which the gateway accepts Ticket: TicketLifetime, or the rest of its session.
+	LifetimeSeconds uint64
 }
 
 // Code implements codec.Value.
@@ -43,6 +45,7 @@ func (g *Grant) Code(c *codec.Codec) {
 	g.Keys.Code(c)
 	c.Bytes(&g.Ticket, maxTicketBytes)
 	c.Uint16(&g.Port)
+	c.Varint(&g.LifetimeSeconds)
 }
 
 // FormatGrant returns the value of GrantHeader in a response.
@@ -70,6 +73,8 @@ type Request struct {
 	AddressToken AddressToken // From the newest Reply, or zero.
 	// HasResult means that the client has the debit, and waits only for the credit.
 	HasResult bool
+	// IsDeferred means that a gateway has refused this transfer as overloaded. A gateway with a backlog serves other requests first.
+	IsDeferred bool
 	// StalledEpoch is one more than the epoch of the newest stall report, or 0. A single.Resumption precedes a result from a later epoch.
 	StalledEpoch uint64
 
@@ -84,6 +89,7 @@ func (r *Request) Code(c *codec.Codec) {
 	c.Varint(&r.Counter)
 	c.Fixed(r.AddressToken[:])
 	c.Bool(&r.HasResult)
+	c.Bool(&r.IsDeferred)
 	c.Varint(&r.StalledEpoch)
 	codec.Optional(c, &r.Transfer, (*single.TransferRequest).Code)
 	codec.Optional(c, &r.Credit, (*single.CreditQuery).Code)
@@ -99,7 +105,7 @@ func (r *Request) Code(c *codec.Codec) {
 	}
 }
 
-// Watch asks a witness for a Notice at the end of the stall at Height of Epoch.
+// Watch asks a witness for a Notice at the end of the stall at Height of Epoch. With the Height 0 it asks for the end of a recent Epoch.
 type Watch struct{ Epoch, Height uint64 }
 
 // Code implements codec.Value.

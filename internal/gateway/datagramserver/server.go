@@ -165,7 +165,7 @@ func (s *Server) GrantTickets(next http.Handler) http.Handler {
 }
 
 func (s *Server) issueGrant(session ticket.Session) datagram.Grant {
-	grant := s.config.Keyring.IssueGrant(session)
+	grant := s.config.Keyring.IssueGrant(time.Now(), session)
 	grant.Port = s.port
 	return grant
 }

@@ -25,13 +25,14 @@ var classByPath = map[string]class{
 	single.CreditsPath:                       classCredits,
 	single.WatchPath:                         classCredits,
 	api.GatewayServiceSubmitProcedure:        classSubmit,
+	api.GatewayServiceExchangeProcedure:      classSubmit,
 	api.GatewayServiceSubmitOneProcedure:     classSubmit,
 	api.GatewayServiceWatchCreditsProcedure:  classCredits,
 	api.GatewayServiceStreamEntriesProcedure: classEntries,
 	api.GatewayServiceWatchHeadersProcedure:  classHeaders,
 }
 
-// reflectionPathPrefix selects the only requests that wait for responses before their body ends. They stay in classIncomplete.
+// reflectionPathPrefix selects requests that wait for responses before their body ends. They stay in classIncomplete.
 const reflectionPathPrefix = "/grpc.reflection."
 
 var budgets = [classCount]struct {

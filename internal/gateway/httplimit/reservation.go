@@ -29,7 +29,8 @@ type reservation struct {
 	cancel        context.CancelCauseFunc
 	releaseStream func() // It returns an HTTP/2 stream to its connection's charge, when the request has no lease any more.
 	lease         *fairshare.Lease
-	baseBytes     int64 // The size of lease without a response.
+	baseBytes     int64   // The size of lease without a response.
+	duplex        *Duplex // Nil unless the handler responds while the body arrives.
 
 	// mutex keeps revoke from using controller after the handler has returned.
 	mutex                   sync.Mutex

@@ -85,6 +85,11 @@ func (s *Service) GetAccount(ctx context.Context, request *api.GetAccountRequest
 		return nil, err
 	}
 	response := &api.GetAccountResponse{AccountView: encoded, Header: summarizeHeader(&tip.Header)}
+	if request.GetWithTariff() {
+		if proof, isAvailable := state.View.Version.ProveTariff(tip); isAvailable {
+			response.TariffProof = codec.Encode(proof)
+		}
+	}
 	if account := state.Proof.Account; account != nil {
 		response.Exists = true
 		response.Balance = account.Balance

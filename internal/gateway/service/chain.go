@@ -27,9 +27,11 @@ func (e openEpochError) Error() string { return string(e) }
 
 // registerChainHandlers serves protocol.ChainPath and protocol.ClosingHashPath.
 func (s *Service) registerChainHandlers(mux *http.ServeMux) {
-	const prefix = "GET /v1/networks/{network}/shards/{shard}"
-	mux.Handle(prefix+"/chain/{mode}/{first}/{last}", s.serveCacheable("GetChain", s.getChain))
-	mux.Handle(prefix+"/closing/{epoch}", s.serveCacheable("GetClosingHash", s.getClosingHash))
+	const prefix = " /v1/networks/{network}/shards/{shard}"
+	mux.Handle(http.MethodGet+prefix+"/chain/{mode}/{first}/{last}", s.serveCacheable("GetChain", s.getChain))
+	for _, method := range [...]string{http.MethodGet, http.MethodPost} { // Only a POST can bring a datagram.Grant.
+		mux.Handle(method+prefix+"/closing/{epoch}", s.serveCacheable("GetClosingHash", s.getClosingHash))
+	}
 }
 
 // serveCacheable responds with the result of getBody, which never changes for one path of one network.
@@ -55,7 +57,9 @@ func (s *Service) serveCacheable(name string, getBody func(*http.Request) ([]byt
 		case err != nil:
 			s.WriteRefusal(writer, request, s.errors.BuildRefusal(err))
 		default:
-			writer.Header().Set("Cache-Control", immutableCacheControl)
+			if request.Method != http.MethodPost {
+				writer.Header().Set("Cache-Control", immutableCacheControl)
+			}
 			writer.Header().Set("Content-Type", "application/octet-stream")
 			writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 			_, _ = writer.Write(body) // Fails only if the client has disconnected.

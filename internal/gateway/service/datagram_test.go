@@ -82,7 +82,8 @@ func (f *datagramFixture) dialSocket() net.Conn {
 }
 
 func (f *datagramFixture) issueGrant(origin string) datagram.Grant {
-	return f.keyring.IssueGrant(ticket.Session{Origin: netip.MustParseAddr(origin), StartedAt: protocol.NewTimestamp(time.Now())})
+	now := time.Now()
+	return f.keyring.IssueGrant(now, ticket.Session{Origin: netip.MustParseAddr(origin), StartedAt: protocol.NewTimestamp(now)})
 }
 
 func (f *datagramFixture) newPhone(request datagram.Request) *phone {

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,7 +55,7 @@ func (s *Service) SubmitOne(ctx context.Context, request *api.SubmitOneRequest) 
 	if err != nil {
 		return nil, err
 	}
-	if err := streamOutcomes(ctx, waiting, submitOneTimeout, func() error { return nil }); err != nil {
+	if err := streamOutcomes(ctx, waiting, submitOneTimeout, nil); err != nil {
 		return nil, err
 	}
 	var transaction protocol.Transaction
@@ -92,6 +93,7 @@ func (s *Service) WatchCredits(
 }
 
 // streamOutcomes advances request until every element has a response, and closes it. After lifetime it refuses the rest as pending.
+// sendHeartbeat can be nil.
 func streamOutcomes(ctx context.Context, request *submission.Request, lifetime time.Duration, sendHeartbeat func() error) (err error) {
 	defer request.Close()
 	heartbeat := time.NewTimer(api.HeartbeatInterval)
@@ -103,8 +105,8 @@ func streamOutcomes(ctx context.Context, request *submission.Request, lifetime t
 		case <-request.Ready():
 			err = request.Advance(ctx)
 		case <-heartbeat.C:
-			if err = chargeMessage(ctx, 0); err == nil {
-				err = sendHeartbeat()
+			if sendHeartbeat != nil {
+				err = cmp.Or(chargeMessage(ctx, 0), sendHeartbeat())
 			}
 		}
 		heartbeat.Reset(api.HeartbeatInterval)

@@ -125,13 +125,14 @@ func (k *Keyring) Rotate(now time.Time) error {
 }
 
 // IssueGrant returns new keys for a client of session, and their ticket.
-func (k *Keyring) IssueGrant(session Session) datagram.Grant {
+func (k *Keyring) IssueGrant(now time.Time, session Session) datagram.Grant {
 	keys, master, origin := datagram.GenerateKeys(), &(*k.keys.Load())[0], session.Origin.As16()
 	content := make([]byte, 0, contentBytes)
 	content = append(append(append(content, keys.Request[:]...), keys.Reply[:]...), origin[:]...)
 	content = binary.BigEndian.AppendUint64(content, uint64(session.StartedAt))
 	sealed := master.aead.Seal(append(make([]byte, 0, ticketBytes), master.id[:]...), nil, content, master.id[:])
-	return datagram.Grant{Keys: keys, Ticket: sealed}
+	lifetime := min(max(0, MaxSessionAge-now.Sub(session.StartedAt.Time())), datagram.TicketLifetime)
+	return datagram.Grant{Keys: keys, Ticket: sealed, LifetimeSeconds: uint64(lifetime / time.Second)}
 }
 
 // OpenTicket returns the content of a ticket of IssueGrant.

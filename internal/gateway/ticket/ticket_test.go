@@ -29,7 +29,7 @@ func openKeyring(t *testing.T, now time.Time, path string) *Keyring {
 func TestTicketOpensAfterARestartAndOnlyUnchanged(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "keys")
 	keyring := openKeyring(t, startTime, path)
-	grant, next := keyring.IssueGrant(session), keyring.IssueGrant(session)
+	grant, next := keyring.IssueGrant(startTime, session), keyring.IssueGrant(startTime, session)
 	require.NotEqual(t, grant.Keys, next.Keys)
 	require.NotEqual(t, grant.Keys.Request, grant.Keys.Reply)
 	require.NoError(t, atomicfile.CheckPrivate(path, 0o600))
@@ -52,7 +52,7 @@ func TestTicketOpensAfterARestartAndOnlyUnchanged(t *testing.T) {
 func TestKeyIsErasedOnceItsLastTicketHasExpired(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "keys")
 	keyring := openKeyring(t, startTime, path)
-	secret, grant := (*keyring.keys.Load())[0].secret, keyring.IssueGrant(session)
+	secret, grant := (*keyring.keys.Load())[0].secret, keyring.IssueGrant(startTime, session)
 	for age, isKept := range []bool{true, true, true, true, true, true, true, true, false} {
 		now := startTime.Add(time.Duration(age)*24*time.Hour + RotationInterval - time.Second)
 		require.NoError(t, keyring.Rotate(now))
@@ -66,7 +66,9 @@ func TestKeyIsErasedOnceItsLastTicketHasExpired(t *testing.T) {
 func TestRenewalsEndWithTheirSession(t *testing.T) {
 	now := startTime.Add(MaxSessionAge)
 	keyring := openKeyring(t, now, filepath.Join(t.TempDir(), "keys"))
-	grant := keyring.IssueGrant(session)
+	require.EqualValues(t, datagram.TicketLifetime/time.Second, keyring.IssueGrant(startTime, session).LifetimeSeconds)
+	grant := keyring.IssueGrant(now.Add(-time.Minute), session)
+	require.EqualValues(t, 60, grant.LifetimeSeconds)
 	_, _, err := keyring.OpenTicket(now.Add(-time.Second), grant.Ticket)
 	require.NoError(t, err)
 	_, _, err = keyring.OpenTicket(now, grant.Ticket)
@@ -78,7 +80,7 @@ func TestKeyringWorksWithoutItsFileAndSavesItLater(t *testing.T) {
 	path := filepath.Join(directory, "keys")
 	keyring, err := Open(startTime, path)
 	require.Error(t, err)
-	grant := keyring.IssueGrant(session)
+	grant := keyring.IssueGrant(startTime, session)
 	require.NoError(t, os.Mkdir(directory, 0o700))
 	require.NoError(t, keyring.Rotate(startTime))
 	_, _, err = openKeyring(t, startTime, path).OpenTicket(startTime, grant.Ticket)
@@ -87,5 +89,5 @@ func TestKeyringWorksWithoutItsFileAndSavesItLater(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
 	keyring, err = Open(startTime, path)
 	require.ErrorContains(t, err, "damaged")
-	require.NotEqual(t, datagram.Keys{}, keyring.IssueGrant(session).Keys)
+	require.NotEqual(t, datagram.Keys{}, keyring.IssueGrant(startTime, session).Keys)
 }
