@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/core/chain/blockstore"
+	"github.com/nalora/nalora/internal/core/ledger/parallel"
+	"github.com/nalora/nalora/internal/core/pacing"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -19,15 +21,19 @@ import (
 const (
 	// MaxStoredBlocks bounds the blocks above the tip that ImportCertified and ImportRun accept.
 	MaxStoredBlocks = 1 << 14
-	// A step takes further finalizations while it has fewer blocks and bytes than these.
-	deferredStepBlocks = 32
-	deferredStepBytes  = 1 << 20
+	// A step takes further finalizations until it has the bytes of its window, or stepBlocksPerCore blocks for each core.
+	stepBlocksPerCore = 32
+	// stepBytesPerCore bounds that window, because a step holds its decoded blocks and their undo logs in memory.
+	stepBytesPerCore = 4 << 20
+	// minAheadBytes is the lowest result of GetMaxAheadBytes.
+	minAheadBytes = 16 << 20
 )
 
 // deferredQueue holds the finalizations whose blocks are stored and not executed yet.
 type deferredQueue struct {
 	task
 	headers []*protocol.CertifiedHeader // In order of height.
+	window  pacing.Window
 }
 
 // GetDeferredTip returns the newest finalization that waits for execution, or nil. Every block up to it is stored.
@@ -49,6 +55,13 @@ func (c *Chain) CountDeferredBytes() uint64 {
 
 // GetCoreCount returns Config.CoreCount, or 1.
 func (c *Chain) GetCoreCount() int { return max(1, c.config.CoreCount) }
+
+func (c *Chain) getMaxStepBytes() int {
+	return min(stepBytesPerCore*c.GetCoreCount(), pacing.MaxWindowBytes)
+}
+
+// GetMaxAheadBytes returns the size of the deferred blocks that keep the execution busy while further ones arrive.
+func (c *Chain) GetMaxAheadBytes() uint64 { return uint64(max(minAheadBytes, 3*c.getMaxStepBytes())) }
 
 // IsExecutingDeferred reports whether the running commit is that of a deferred finalization.
 func (c *Chain) IsExecutingDeferred() bool { return c.deferred.isRunning }
@@ -113,13 +126,13 @@ func (c *Chain) pruneDeferred() {
 }
 
 // selectStep returns the finalization that the next step applies.
-func (c *Chain) selectStep() *protocol.CertifiedHeader {
+func (c *Chain) selectStep(stepBytes uint64) *protocol.CertifiedHeader {
 	selected := c.deferred.headers[0]
 	first := c.pending[selected.Certificate.Vote.HeaderHash]
 	for _, next := range c.deferred.headers[1:] {
 		last := c.pending[next.Certificate.Vote.HeaderHash]
-		if selected.Header.IsClosing() || last.position-first.position >= deferredStepBytes ||
-			next.Header.Height-first.header.Height >= deferredStepBlocks {
+		if selected.Header.IsClosing() || last.position-first.position >= stepBytes ||
+			next.Header.Height-first.header.Height >= uint64(stepBlocksPerCore*c.GetCoreCount()) {
 			break
 		}
 		selected = next
@@ -133,20 +146,21 @@ func (c *Chain) advanceDeferred(now time.Time) {
 	if len(q.headers) == 0 || !q.isIdle(now) || c.checkPinnedRecords() != nil || c.checkNoForgery() != nil {
 		return
 	}
-	step := c.selectStep()
+	step := c.selectStep(uint64(q.window.Advance(now, c.getMaxStepBytes())))
 	path, _ := c.findPath(step.Certificate.Vote.HeaderHash) // finalizeNow repeats an error.
-	path = slices.DeleteFunc(path[:min(len(path), 2*deferredStepBlocks)], func(pending *pendingBlock) bool { return pending.block != nil })
+	path = path[:min(len(path), 2*stepBlocksPerCore*c.GetCoreCount())]
+	path = slices.DeleteFunc(path, func(pending *pendingBlock) bool { return pending.block != nil })
 	positions, blocks := make([]store.Position, len(path)), make([]*protocol.Block, len(path))
 	for index, pending := range path {
 		positions[index] = pending.position
 	}
 	q.isRunning = true
 	c.startJob(func() error {
-		for index, position := range positions {
-			if block := new(protocol.Block); c.store.BlockLog.Decode(position, block) == nil { // So does loadBlock.
+		parallel.RunIndexes(c.config.CoreCount, len(positions), func(index int) {
+			if block := new(protocol.Block); c.store.BlockLog.Decode(positions[index], block) == nil { // So does loadBlock.
 				blocks[index] = block
 			}
-		}
+		})
 		return nil
 	}, func(now time.Time, _ error) {
 		for index, pending := range path {

@@ -43,10 +43,16 @@ func (c *Chain) finalizeNow(now time.Time, certificate *protocol.Certificate) er
 	if isNew, err := c.checkFinalization(certificate, c.Tip()); !isNew || err != nil {
 		return err
 	}
-	path, err := c.executePath(certificate.Vote.HeaderHash, c.state.Replay)
+	results, err := c.executeAndCommit(certificate, c.state.ReplayRun, c.appendCommitRecords)
 	if err != nil {
 		return err
 	}
+	c.announceCommit(now, results)
+	return nil
+}
+
+// appendCommitRecords takes the executed blocks that certificate finalizes.
+func (c *Chain) appendCommitRecords(path []*pendingBlock, certificate *protocol.Certificate) (err error) {
 	for index, previousPosition := 0, c.finalPosition; index < len(path); index++ {
 		pending := path[index]
 		// Retention needs the blocks in order of height, and this one may precede a parent that was lost and fetched again.
@@ -65,11 +71,6 @@ func (c *Chain) finalizeNow(now time.Time, certificate *protocol.Certificate) er
 		}
 		c.store.HeightIndex.Put(pending.header.Height, blockstore.Location{Position: pending.commitPosition}.EncodeRow())
 	}
-	results, err := c.commitPath(path, certificate)
-	if err != nil {
-		return err
-	}
-	c.announceCommit(now, results)
 	return nil
 }
 
@@ -81,19 +82,52 @@ func (c *Chain) announceCommit(now time.Time, results []*ledger.Result) {
 	c.Maintain(now)
 }
 
-// executePath returns the unfinalized blocks up to hash, and ensures that the speculative stack
-// starts with them. It keeps their executed descendants.
-func (c *Chain) executePath(hash protocol.Hash, replayBlock blockReplayer) ([]*pendingBlock, error) {
+// runReplayer is ledger.State.ReplayRun or ledger.State.ReplayStoredRun.
+type runReplayer func([]*protocol.Block) ([]*ledger.Result, error)
+
+// executeAndCommit commits the blocks that certificate finalizes, and keeps their executed descendants. It replays those that are not
+// executed yet as one run. recordPath, unless it is nil, precedes the commit. After an error nothing is committed.
+func (c *Chain) executeAndCommit(
+	certificate *protocol.Certificate, replayRun runReplayer, recordPath func([]*pendingBlock, *protocol.Certificate) error,
+) (results []*ledger.Result, err error) {
+	hash := certificate.Vote.HeaderHash
 	path, err := c.findPath(hash)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case len(path) == 0:
+	} else if len(path) == 0 {
 		return nil, fmt.Errorf("%w: block %s is already final", ErrConflict, hash)
-	case len(path) <= len(c.speculative) && c.speculative[len(path)-1].Version.Hash == hash:
-		return path, nil
 	}
-	return path, c.moveHead(hash, replayBlock)
+	var run []*ledger.Result
+	if len(path) > len(c.speculative) || c.speculative[len(path)-1].Version.Hash != hash {
+		if run, err = c.replayPending(c.rollBackToPath(path), replayRun); err != nil {
+			return nil, err
+		}
+		c.speculative = append(c.speculative, run...)
+	}
+	if recordPath != nil {
+		err = recordPath(path, certificate)
+	}
+	if err == nil {
+		results, err = c.commitPath(path, certificate)
+	}
+	if err != nil && len(run) > 1 { // A later finalization must not commit a part of the run.
+		c.rollBackToLength(len(path) - len(run))
+	}
+	return results, err
+}
+
+func (c *Chain) replayPending(unexecuted []*pendingBlock, replayRun runReplayer) (_ []*ledger.Result, err error) {
+	blocks := make([]*protocol.Block, len(unexecuted))
+	for index, pending := range unexecuted {
+		if blocks[index], err = c.loadBlock(pending); err != nil {
+			return nil, err
+		}
+	}
+	results, err := replayRun(blocks)
+	if last := unexecuted[len(unexecuted)-1]; err != nil {
+		return nil, fmt.Errorf("replay the blocks up to %s at height %d: %w", last.hash, last.header.Height, err)
+	}
+	return results, nil
 }
 
 // commitPath commits the oldest speculative blocks, updates everything derived from them and

@@ -113,7 +113,7 @@ func (c *Chain) advancePreload(now time.Time) {
 		c.genesisScratch.Delete()
 		c.genesisScratch = nil
 	}
-	if c.state.NeedsPreload() {
+	if c.state.NeedsPreload() && !m.isRestoring {
 		preload := c.state.BeginPreload(c.config.CoreCount - 1)
 		c.runTask(&m.preload, "read accounts", func() error {
 			preload.Read()

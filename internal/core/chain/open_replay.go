@@ -58,7 +58,7 @@ func (c *Chain) recoverRecord(position store.Position, record []byte) error {
 	case blockstore.IsDeferredRecord(record):
 		return c.recoverDeferred(position, record)
 	}
-	var header headerPrefix
+	var header blockstore.HeaderPrefix
 	var block *protocol.Block
 	err := codec.Decode(record, &header)
 	isKept := header.Height > c.state.Committed().Header.Height && (len(c.unlinked.commits) == 0 || len(c.pending) < maxUnlinkedBlocks)
@@ -117,10 +117,7 @@ func (c *Chain) replayFinalization(certified *protocol.CertifiedHeader) (isFinal
 		slices.ContainsFunc(path, func(block *pendingBlock) bool { return block.commitPosition == 0 }) {
 		return false, nil
 	}
-	if path, err = c.executePath(hash, c.state.ReplayStored); err != nil {
-		return false, err
-	}
-	results, err := c.commitPath(path, &certified.Certificate)
+	results, err := c.executeAndCommit(&certified.Certificate, c.state.ReplayStoredRun, nil)
 	if err == nil { // No checkpoint is written before Open returns.
 		err = c.checkUnwrittenState()
 	}

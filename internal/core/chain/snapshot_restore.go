@@ -26,6 +26,7 @@ type Restore struct {
 	committee     *protocol.Committee // The newest verified one.
 	documents     protocol.Frontier
 	sink          snapshotSink
+	accountCount  uint64 // Zero before the manifest.
 	writer        checkpoint.Writer
 	outboxes      []outbox.Outbox
 	verified      protocol.Frontier // Of the entries of the outbox that is being received.
@@ -33,6 +34,7 @@ type Restore struct {
 	paged         *checkpoint.Paged // From which state reads, or nil.
 
 	hasDroppedFallback bool
+	responseBytes      uint64 // Of the newest response.
 }
 
 // BeginRestore starts the download of a snapshot above the committed height.
@@ -74,7 +76,8 @@ func (r *Restore) GetCertifiedHeight() uint64 {
 // an interchangeable request was invalid, and that another source may respond to the next request.
 func (r *Restore) AddParts(response []byte, done func(now time.Time, isFinished bool, err error)) {
 	var responseErr error
-	r.chain.config.Budget.RecordWrite(uint64(len(response)))
+	r.responseBytes = uint64(len(response))
+	r.chain.config.Budget.RecordWrite(r.responseBytes)
 	r.chain.startJob(func() error {
 		wasInterchangeable := r.next.IsInterchangeable()
 		err := r.addResponse(response)
@@ -90,6 +93,7 @@ func (r *Restore) AddParts(response []byte, done func(now time.Time, isFinished 
 			err = errors.Join(r.chain.checkNotAbandoned(&r.tip.Certificate), r.checkBlockTime(), r.checkRestartHeight())
 		}
 		isFinished := err != nil || r.state != nil
+		r.chain.maintenance.isRestoring = r.sink != nil && !isFinished
 		if err != nil {
 			r.Abort()
 		} else if r.state != nil {
@@ -128,6 +132,7 @@ func (r *Restore) checkRestartHeight() error {
 // Abort ends an unfinished Restore, and schedules the deletion of its files.
 func (r *Restore) Abort() {
 	r.chain.releaseID(r.id)
+	r.chain.maintenance.isRestoring = false
 	if r.paged != nil {
 		_ = r.paged.Close() // Nothing was written.
 	}
@@ -141,12 +146,18 @@ func (r *Restore) addResponse(response []byte) error {
 	if err := codec.Decode(response, &parts); err != nil {
 		return fmt.Errorf("%w: %w", ledger.ErrInvalidSnapshot, err)
 	}
-	request, byteCount, hasNextPart := r.GetNextRequest(), uint64(0), true
+	request, byteCount, hasNextPart, isPrepared := r.GetNextRequest(), uint64(0), true, false
 	for index, part := range parts {
 		// The last part is refused before it is added, so that another source can still send it.
 		_, hasLaterPart := r.layout.findNextPart(r.next)
 		if !hasNextPart || (r.next.IsInterchangeable() && !hasLaterPart && index+1 < len(parts)) {
 			return fmt.Errorf("%w: the response continues after the last part", ledger.ErrInvalidSnapshot)
+		}
+		if r.next.Kind == PartChunk && !isPrepared {
+			if err := r.sink.prepareChunks(parts[index:]); err != nil {
+				return err
+			}
+			isPrepared = true
 		}
 		if err := r.addPart(part); err != nil {
 			return err
@@ -240,6 +251,7 @@ func (r *Restore) addManifest(part []byte) (err error) {
 	if r.writer, err = r.chain.checkpoints.OpenWriter(r.id, 0); err != nil {
 		return err
 	}
+	r.accountCount = r.sink.Version().CountAccounts()
 	r.layout.chunkCount, r.layout.channels = uint64(r.sink.CountChunks()), r.sink.Version().Channels
 	return r.writer.WriteRecord(part)
 }

@@ -8,10 +8,8 @@ const finalAccountBytes = 16
 //
 // A download does not wait if the node can delete nothing more at its height, because then only the snapshot frees space.
 func (r *Restore) RequestRoom() bool {
-	c, byteCount := r.chain, r.chain.config.Limits.SnapshotResponseBytes
-	if r.isTipVerified {
-		byteCount += finalAccountBytes * r.tip.Header.Accounts.Size
-	}
+	c := r.chain
+	byteCount := max(c.config.Limits.SnapshotResponseBytes, r.responseBytes) + finalAccountBytes*r.accountCount
 	if c.config.Budget.HasRoomWithReserve(byteCount) {
 		return true
 	}

@@ -3,13 +3,15 @@ package ledger
 import (
 	"fmt"
 
+	"github.com/nalora/nalora/internal/core/ledger/accounts"
 	"github.com/nalora/nalora/internal/core/ledger/addressorder"
 	"github.com/nalora/nalora/internal/core/ledger/commitment"
+	"github.com/nalora/nalora/internal/core/ledger/pagestore"
 	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
 )
 
-// CheckpointImporter verifies an untrusted snapshot and writes it as an indexed checkpoint. It holds one span of accounts at a time,
+// CheckpointImporter verifies an untrusted snapshot and writes it as an indexed checkpoint. By default it holds few spans of accounts,
 // and sorts the addresses in runs that it stores and then merges. It is not safe for concurrent use.
 type CheckpointImporter struct {
 	manifest  *manifest
@@ -21,6 +23,10 @@ type CheckpointImporter struct {
 	span     recordstore.Store
 	prefixes []uint64 // Of the accounts after those in runs.
 	runs     []*addressorder.StoredRun
+
+	coreCount int
+	prepared  map[int]*preparedChunk  // By index, from the last PrepareChunks.
+	residents *accounts.ImportedPages // Nil unless KeepAccounts has been called.
 }
 
 // NewCheckpointImporter is NewRestorer for a snapshot that supports increments. The caller must write encodedManifest first.
@@ -49,6 +55,9 @@ func (i *CheckpointImporter) AddChunk(index int, encoded []byte) error {
 	if index != i.nextChunk {
 		return fmt.Errorf("chunk %d is out of order, expected chunk %d", index, i.nextChunk)
 	}
+	if prepared := i.prepared[index]; prepared != nil {
+		return i.addPreparedChunk(prepared)
+	}
 	var descriptor *chunkDescriptor
 	if index < len(i.manifest.chunks) {
 		descriptor = &i.manifest.chunks[index]
@@ -67,30 +76,31 @@ func (i *CheckpointImporter) AddChunk(index int, encoded []byte) error {
 		commitment.Hasher{Store: &i.span, Layout: i.Version().Layout}.HashPages(pageRoots, (end-1)/pageLength, nil)
 	}
 	i.encoder.pageRoots = append(i.encoder.pageRoots, pageRoots...)
-	return i.writeAccounts(&chunk{&i.span, i.Version().Layout, descriptor})
+	decoded := &chunk{&i.span, i.Version().Layout, descriptor}
+	decoded.encodeRecords(&i.encoder.records)
+	return i.writeAccounts(descriptor, &i.encoder.records, decoded.computePrefixes())
 }
 
-func (i *CheckpointImporter) writeAccounts(decoded *chunk) error {
-	i.encoder.position = i.writer.GetPosition()
-	decoded.encodeRecords(&i.encoder.records)
+// writeAccounts takes the encoding of the chunk with descriptor, and the prefixes of its addresses.
+func (i *CheckpointImporter) writeAccounts(descriptor *chunkDescriptor, records *pagestore.Encoder, prefixes []uint64) error {
+	i.encoder.position, i.encoder.records = i.writer.GetPosition(), *records
 	if err := i.writer.WriteRecord(i.encoder.takeRecords()); err != nil {
 		return err
 	}
-	begin, end := decoded.getRange()
-	count := len(i.prefixes)
-	i.prefixes = append(i.prefixes, make([]uint64, end-begin)...)
-	i.span.ComputePrefixes(i.prefixes[count:], begin)
-	if len(i.prefixes) < i.runLength || i.nextChunk == len(i.manifest.chunks) {
+	if i.prefixes == nil {
+		i.prefixes = make([]uint64, 0, min(i.runLength+spanSize, i.Version().CountRecords()))
+	}
+	if i.prefixes = append(i.prefixes, prefixes...); len(i.prefixes) < i.runLength || i.nextChunk == len(i.manifest.chunks) {
 		return nil
 	}
 	run := new(addressorder.StoredRun)
 	i.runs = append(i.runs, run)
-	return run.WriteEntries(i.takeSortedEntries(i.span.FirstLeaf+end), i.writer)
+	return run.WriteEntries(i.takeSortedEntries(descriptor.firstIndex+len(prefixes)), i.writer)
 }
 
 // takeSortedEntries empties prefixes, whose last element belongs to the record before endIndex.
 func (i *CheckpointImporter) takeSortedEntries(endIndex int) []addressorder.Entry {
-	entries := addressorder.SortPrefixesFrom(endIndex-len(i.prefixes), i.prefixes)
+	entries := addressorder.SortPrefixesFrom(endIndex-len(i.prefixes), i.prefixes, i.coreCount)
 	i.prefixes = i.prefixes[:0]
 	return entries
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/nalora/nalora/internal/core/ledger/commitment"
+	"github.com/nalora/nalora/internal/core/ledger/merkle"
 	"github.com/nalora/nalora/internal/core/ledger/pagestore"
 	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
@@ -42,12 +43,13 @@ func (k *chunk) Code(c *codec.Codec) {
 	}
 }
 
-// decodeRecords overwrites the chunk's records in the store and verifies them. It returns the roots of the pages that lie within it.
-func (k *chunk) decodeRecords(encoded []byte) (pageRoots []commitment.Roots, err error) {
+// decodeRecords overwrites the chunk's records in the store and verifies them. It returns the roots of the pages that lie within it,
+// and stores their nodes in nodes unless that is nil.
+func (k *chunk) decodeRecords(encoded []byte, nodes []*merkle.Page) (pageRoots []commitment.Roots, err error) {
 	begin, end := k.getRange()
 	if err = codec.Decode(encoded, k); err == nil {
 		var roots commitment.Roots
-		roots, pageRoots = commitment.Hasher{Store: k.store, Layout: k.layout}.HashSubtree(begin, k.descriptor.level)
+		roots, pageRoots = commitment.Hasher{Store: k.store, Layout: k.layout}.HashSubtree(begin, k.descriptor.level, nodes)
 		if roots != k.descriptor.roots {
 			err = fmt.Errorf("its accounts have the roots %s, expected %s", roots, k.descriptor.roots)
 		}
@@ -56,4 +58,12 @@ func (k *chunk) decodeRecords(encoded []byte) (pageRoots []commitment.Roots, err
 		k.store.WriteAccount(uint32(index), &protocol.Account{}, protocol.Hash{})
 	}
 	return pageRoots, err
+}
+
+// computePrefixes returns the results of recordstore.Store.ComputePrefixes for the chunk's records.
+func (k *chunk) computePrefixes() []uint64 {
+	begin, end := k.getRange()
+	prefixes := make([]uint64, end-begin)
+	k.store.ComputePrefixes(prefixes, begin)
+	return prefixes
 }

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 
@@ -146,5 +147,48 @@ func TestImportedSnapshotOpensWithoutItsAccounts(t *testing.T) {
 				require.Equal(t, parts, listSnapshotParts(imported.loadState(t, w.network.Genesis, 2).Snapshot()))
 			})
 		}
+	}
+}
+
+func TestSnapshotThatIsImportedOnSeveralCoresCanKeepItsAccounts(t *testing.T) {
+	const accountCount, chunksPerResponse = 21_001, 3
+	w := newWorkload(workloadOptions{accountCount: accountCount, blockSize: 8000, senderCount: 40, nonceStride: 2})
+	builder, source := buildCheckpoint(t, w, 2)
+	header, parts, body := source.Head().Header, listSnapshotParts(source.Snapshot()), w.makeBody(t)
+	executeBody(t, source, body)
+	for _, keepsAccounts := range []bool{false, true} {
+		imported := &checkpointBuilder{storage: new(memoryStorage), encoder: builder.encoder}
+		importer, err := ledger.NewCheckpointImporter(w.network.Genesis, &header, parts[0], imported, 10_000)
+		require.NoError(t, err)
+		require.NoError(t, imported.WriteRecord(parts[0]))
+		pages := new(ledger.ImportedPages)
+		if importer.SetCoreCount(3); keepsAccounts {
+			pages = importer.KeepAccounts()
+		}
+		// Each response ends at an altered chunk, with which the next one starts.
+		for chunks, index := parts[1:], 0; index < len(chunks); {
+			response := slices.Clone(chunks[index:min(len(chunks), index+chunksPerResponse+1)])
+			if len(response) > chunksPerResponse {
+				altered := slices.Clone(response[chunksPerResponse])
+				altered[len(altered)/2] ^= 1
+				response[chunksPerResponse] = altered
+			}
+			importer.PrepareChunks(response)
+			for _, part := range response[:min(len(response), chunksPerResponse)] {
+				require.NoError(t, importer.AddChunk(index, part))
+				index++
+			}
+			if len(response) > chunksPerResponse {
+				require.ErrorIs(t, importer.AddChunk(index, response[chunksPerResponse]), ledger.ErrInvalidSnapshot)
+			}
+		}
+		require.NoError(t, importer.Finish())
+		opened, err := imported.openState(w.network.Genesis, true)
+		require.NoError(t, err)
+		opened.InstallPages(pages, 3)
+		require.Equal(t, keepsAccounts, opened.CountResidentAccounts()-opened.GetResidentWeight() >= 4*4096)
+		require.Equal(t, parts, listSnapshotParts(opened.Snapshot()))
+		executeBody(t, opened, body)
+		require.Equal(t, source.Head().Header, opened.Head().Header)
 	}
 }

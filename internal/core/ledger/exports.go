@@ -12,13 +12,14 @@ import (
 //
 //nolint:revive // See above.
 type (
-	Version      = execution.Version
-	Result       = execution.Result
-	Skip         = execution.Skip
-	Preload      = accounts.Preload
-	RecordWriter = checkpointio.RecordWriter
-	PageTable    = pagestore.Table
-	Storage      = checkpointio.Storage
+	Version       = execution.Version
+	Result        = execution.Result
+	Skip          = execution.Skip
+	Preload       = accounts.Preload
+	ImportedPages = accounts.ImportedPages
+	RecordWriter  = checkpointio.RecordWriter
+	PageTable     = pagestore.Table
+	Storage       = checkpointio.Storage
 )
 
 // MaxChunkBytes bounds the encoding of one snapshot chunk.

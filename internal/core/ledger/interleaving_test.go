@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync"
 	"testing"
@@ -34,7 +35,8 @@ type interleaving struct {
 
 func (m *interleaving) drawValue(values ...int) int { return values[m.random.IntN(len(values))] }
 
-func (m *interleaving) executeBlock() {
+// executeReference executes a new block on the reference state.
+func (m *interleaving) executeReference() (candidates *protocol.Body, result *ledger.Result) {
 	versions := []protocol.FormatVersion{protocol.Version1, protocol.Version4, protocol.Version}
 	m.version = versions[min(len(versions)-1, int(m.reference.Head().Layout)+m.drawValue(0, 0, 0, 0, 1, 2))]
 	m.blockSize = m.drawValue(1, 20, 150, 700)
@@ -56,13 +58,53 @@ func (m *interleaving) executeBlock() {
 	if channel := m.reference.Head().Channels[1]; len(body.Slices) > 0 && body.Slices[0].FirstIndex != channel.Inbox.Size {
 		body.Slices = nil
 	}
-	blockTime := m.reference.Head().Header.Time + 1
-	expected, err := m.reference.Execute(blockTime, body)
+	result, err := m.reference.Execute(m.reference.Head().Header.Time+1, body)
 	require.NoError(m.t, err)
-	actual, err := m.tested.Execute(blockTime, body)
+	return body, result
+}
+
+func (m *interleaving) executeBlock() {
+	body, expected := m.executeReference()
+	actual, err := m.tested.Execute(expected.Version.Header.Time, body)
 	require.NoError(m.t, err)
 	require.Equal(m.t, expected.Version.Header, actual.Version.Header)
 	m.speculativeCount++
+}
+
+// replayRun first offers the run with one altered header, and then commits or rolls back all of it.
+func (m *interleaving) replayRun() {
+	var expected []*ledger.Result
+	var blocks []*protocol.Block
+	for range m.drawValue(2, 3, 5) {
+		_, result := m.executeReference()
+		expected, blocks = append(expected, result), append(blocks, result.Block)
+	}
+	altered, index, parent := slices.Clone(blocks), m.random.IntN(len(blocks)), m.tested.Head()
+	if altered[index] = new(*blocks[index]); index == len(blocks)-1 {
+		altered[index].Header.Accounts.Root[0] ^= 1
+	} else {
+		altered[index].Header.Receipts.Root[0] ^= 1
+	}
+	_, err := m.tested.ReplayRun(altered)
+	require.ErrorIs(m.t, err, ledger.ErrInvalidBlock)
+	require.Same(m.t, parent, m.tested.Head())
+
+	results, err := m.tested.ReplayRun(blocks)
+	require.NoError(m.t, err)
+	for index, result := range results {
+		require.Equal(m.t, expected[index].Version.Header, result.Version.Header)
+		require.Equal(m.t, expected[index].Outbox, result.Outbox)
+		require.True(m.t, result.Receipts == nil || reflect.DeepEqual(expected[index].Receipts, result.Receipts))
+	}
+	if m.speculativeCount += len(blocks); m.random.IntN(3) == 0 {
+		for range blocks {
+			m.rollBackBlock()
+		}
+		return
+	}
+	for m.speculativeCount > 0 {
+		m.commitBlock()
+	}
 }
 
 func (m *interleaving) rollBackBlock() {
@@ -185,7 +227,7 @@ func runInterleaving(t *testing.T, random *rand.Rand) {
 	steps := []func(){
 		m.executeBlock, m.executeBlock, m.executeBlock, m.rollBackBlock, m.rollBackBlock, m.commitBlock, m.commitBlock, m.beginCheckpoint,
 		m.beginCheckpoint, m.finishCheckpoint, m.serveSnapshot, m.restartState, m.configureState, m.advancePreload,
-		func() { m.tested.PrepareMigration() },
+		func() { m.tested.PrepareMigration() }, m.replayRun,
 	}
 	m.configureState()
 	for range 70 {

@@ -92,7 +92,7 @@ func (m *manifest) decodeChunk(index int, encoded []byte, store *recordstore.Sto
 	if segmentIndex := index - len(m.chunks); segmentIndex >= 0 {
 		err = addKeySegment(&m.keyQueue[segmentIndex], encoded)
 	} else {
-		pageRoots, err = (&chunk{store, m.version.Layout, &m.chunks[index]}).decodeRecords(encoded)
+		pageRoots, err = (&chunk{store, m.version.Layout, &m.chunks[index]}).decodeRecords(encoded, nil)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: chunk %d: %w", ErrInvalidSnapshot, index, err)

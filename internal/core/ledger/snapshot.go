@@ -109,7 +109,7 @@ func (s *Snapshot) describeChunks(records *recordstore.Store) {
 		if descriptor.level >= merkle.PageLevel {
 			descriptor.roots = commitment.CombineRoots(s.view.Roots[descriptor.firstIndex/pageLength:][:1<<descriptor.level/pageLength])
 		} else {
-			descriptor.roots, _ = commitment.Hasher{Store: records, Layout: s.view.Layout}.HashSubtree(index, descriptor.level)
+			descriptor.roots, _ = commitment.Hasher{Store: records, Layout: s.view.Layout}.HashSubtree(index, descriptor.level, nil)
 		}
 		s.chunks = append(s.chunks, descriptor)
 		index += 1 << descriptor.level

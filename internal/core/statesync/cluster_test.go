@@ -23,6 +23,7 @@ const stepDuration = 5 * time.Millisecond
 
 // cluster runs Syncers on a virtual clock. Its sources finalize the reference's blocks directly.
 type cluster struct {
+	coreCount int // Of the nodes that are added next.
 	t         testing.TB
 	now       time.Time
 	reference *ledgertest.Chain
@@ -79,7 +80,7 @@ func newClusterWithAccounts(t testing.TB, sourceCount int, seed uint64, accountC
 }
 
 func (c *cluster) addNode(config Config) *testNode {
-	chainConfig := chain.Config{Limits: c.limits, Archive: c.archive, Budget: c.budget}
+	chainConfig := chain.Config{Limits: c.limits, Archive: c.archive, Budget: c.budget, CoreCount: c.coreCount}
 	node := &testNode{Node: chaintest.NewNode(c.t, c.reference, chainConfig), id: peer.ID{byte(len(c.nodes) + 1)}}
 	c.nodes, c.sentCounts[node.id] = append(c.nodes, node), map[Kind]int{}
 	c.startSyncer(node, config)

@@ -127,7 +127,9 @@ func (s *Syncer) getLagLimit(now time.Time) uint64 {
 		return math.MaxUint64
 	}
 	limit := s.config.MaxCatchUpBytes
-	if s.download.isEmpty && s.config.HasUnverified != nil {
+	if s.config.HasUnverified == nil { // A gateway must replay the skipped blocks for their receipts anyway.
+		limit = max(limit, s.chain.EstimateSnapshotBytes())
+	} else if s.download.isEmpty {
 		limit = min(limit, targetRunBytes) // The quorum may be waiting for this validator.
 	}
 	return limit << min(s.snapshot.attemptCount, bits.LeadingZeros64(limit))

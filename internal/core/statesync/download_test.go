@@ -360,7 +360,7 @@ func TestDownloadRunsABoundedDistanceAheadOfTheExecution(t *testing.T) {
 		if commitCount++; member.getNextHeight() > member.GetHeight()+1 {
 			overlapCount++
 		}
-		require.Less(t, member.CountDeferredBytes(), uint64(maxAheadBytes+maxExtendedResponseBytes))
+		require.Less(t, member.CountDeferredBytes(), member.GetMaxAheadBytes()+maxExtendedResponseBytes)
 		require.Equal(t, member.GetHeight() == c.getTipHeight(), member.HasReachedTip())
 	})
 	member.areJobsPaused = true

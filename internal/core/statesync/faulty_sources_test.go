@@ -176,9 +176,9 @@ func TestOneRefusalDoesNotForceASnapshot(t *testing.T) {
 	require.NotContains(t, member.log.String(), "snapshot")
 }
 
-func TestEmptyValidatorTakesTheSmallerOfASnapshotAndTheBlocks(t *testing.T) {
+func TestEmptyValidatorTakesTheFasterOfASnapshotAndTheBlocks(t *testing.T) {
 	const blockCount = 2 * targetRunBytes / blockOverheadBytes
-	for _, accountCount := range []int{10, 40_000} {
+	for _, accountCount := range []int{10, 40_000 * replayCostFactor} {
 		c := newClusterWithAccounts(t, 2, 1, accountCount)
 		for range blockCount {
 			c.reference.AppendTransactions()

@@ -18,10 +18,6 @@ const (
 	maxQueuedBytes = 2 * peer.MaxPayloadBytes
 )
 
-// maxAheadBytes bounds the downloaded blocks that wait for their execution, until a validator has reached the tip. After that it may
-// have to vote for blocks that it has only stored.
-const maxAheadBytes = 16 << 20
-
 // importer verifies received runs off the loop and applies them on it, one at a time and in order. While it applies
 // one, it verifies the next.
 type importer struct {
@@ -78,7 +74,8 @@ func (s *Syncer) canImport() bool {
 	if tip == nil {
 		return true
 	}
-	isFarAhead := s.chain.CountDeferredBytes() >= maxAheadBytes && (s.config.HasUnverified == nil || !s.follower.hasReachedTip)
+	// A validator that has reached the tip may have to vote for blocks that it has only stored.
+	isFarAhead := s.chain.CountDeferredBytes() >= s.chain.GetMaxAheadBytes() && (s.config.HasUnverified == nil || !s.follower.hasReachedTip)
 	return !isFarAhead && tip.Header.Height-s.getHeight() < chain.MaxStoredBlocks/2 &&
 		tip.Header.Epoch == s.chain.GetCommitted().Committee.Document.Epoch && !tip.Header.IsClosing()
 }
@@ -165,7 +162,9 @@ func (s *Syncer) startVerification(run *queuedRun) {
 	run.Blocks = run.Blocks[uint64(len(run.Blocks))-min(uint64(len(run.Blocks)), newCount):]
 	started, verified := &runVerification{document: document}, run.Run
 	run.verification = started
-	s.config.Executor.Go(func() { started.blocks, started.err = verified.Verify(s.network, document) }, func(now time.Time) {
+	s.config.Executor.Go(func() {
+		started.blocks, started.err = verified.VerifyOnCores(s.network, document, s.chain.GetCoreCount())
+	}, func(now time.Time) {
 		if started.isDone = true; started.isAwaited {
 			s.finishVerification(now, run)
 		}

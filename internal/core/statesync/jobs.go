@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/core/pacing"
 	"github.com/nalora/nalora/internal/core/peer"
 )
 
@@ -21,6 +22,8 @@ const (
 	// Each core beyond the first adds coreBytesPerSecond, which takes about a quarter of it for a snapshot.
 	coreBytesPerSecond = 64 << 20
 	servedBurstBytes   = 64 << 20
+	// Each of those cores also admits responses that are larger by coreWindowBytes.
+	coreWindowBytes = 5 << 20
 	// A validator serves at least a share of the chain's growth, which is between these.
 	minGrowthShare, maxGrowthShare = 0.5, 1.5
 	// duplicateCount allows for the sources that serve the same request while all of them wait for their budgets.
@@ -41,6 +44,8 @@ type jobQueue struct {
 	sentJobs map[peer.ID][]*job
 	// usages holds, for each recent requester, a limiter whose missing tokens are its usage.
 	usages map[peer.ID]*rate.Limiter
+	// windows holds the size of the responses with blocks or parts, for some of those requesters.
+	windows map[peer.ID]pacing.Window
 	// grownBytes is the approximate size of the blocks committed since adaptedAt.
 	grownBytes int
 	adaptedAt  time.Time
@@ -58,7 +63,7 @@ type job struct {
 func newJobQueue() jobQueue {
 	return jobQueue{
 		budget: rate.NewLimiter(servedBytesPerSecond, servedBurstBytes), usages: map[peer.ID]*rate.Limiter{},
-		sentJobs: map[peer.ID][]*job{},
+		sentJobs: map[peer.ID][]*job{}, windows: map[peer.ID]pacing.Window{},
 	}
 }
 
@@ -77,6 +82,18 @@ func (q *jobQueue) chargeBytes(now time.Time, requester peer.ID, byteCount int) 
 	byteCount = min(byteCount, servedBurstBytes)
 	q.usages[requester].ReserveN(now, byteCount)
 	q.budget.ReserveN(now, byteCount)
+}
+
+// advanceWindow returns the size of the next response to requester. It grows while that keeps asking for more without delay.
+func (s *Syncer) advanceWindow(now time.Time, requester peer.ID) int {
+	q := &s.server.jobQueue
+	window, isKnown := q.windows[requester]
+	if !isKnown {
+		maps.DeleteFunc(q.windows, func(id peer.ID, _ pacing.Window) bool { return q.usages[id] == nil })
+	}
+	byteCount := window.Advance(now, targetRunBytes+(s.chain.GetCoreCount()-1)*coreWindowBytes)
+	q.windows[requester] = window
+	return byteCount
 }
 
 func (q *jobQueue) recordGrowth(results []*ledger.Result) {

@@ -234,14 +234,17 @@ func (s *Syncer) handleParts(received *response) {
 		return
 	}
 	maxAllowance := max(retry.MaxTimeout, receivedAt.Sub(d.startedAt)/pauseDivisor)
-	if d.state, d.allowance = snapshotStoring, min(d.deadline.Sub(receivedAt), maxAllowance); received.silence > retry.MaxTimeout {
+	// All times are for a response of the requested size.
+	sizeFactor := max(1, len(received.body)/targetRunBytes)
+	allowance := d.deadline.Sub(receivedAt) + time.Duration(sizeFactor-1)*d.getPartInterval()
+	if d.state, d.allowance = snapshotStoring, min(allowance, maxAllowance); received.silence > retry.MaxTimeout {
 		d.allowance = maxAllowance // Another source was no faster.
 	}
 	if !d.restore.GetNextRequest().IsInterchangeable() {
 		d.manifestSource = from
 	}
-	responseTime := receivedAt.Sub(d.awaitedSince)
-	s.prefetchParts(received)
+	responseTime := receivedAt.Sub(d.awaitedSince) / time.Duration(sizeFactor)
+	s.prefetchParts(received, responseTime)
 	d.restore.AddParts(received.body, func(now time.Time, isFinished bool, err error) {
 		isPrefetching, early := d.isPrefetching, d.early
 		if d.isPrefetching, d.early = false, nil; err == nil {
@@ -272,10 +275,10 @@ func (s *Syncer) handleParts(received *response) {
 
 // prefetchParts sends the request that follows received before that is stored, so that the source and the link work meanwhile. It
 // does not while a comparison with an alternate is due.
-func (s *Syncer) prefetchParts(received *response) {
+func (s *Syncer) prefetchParts(received *response, responseTime time.Duration) {
 	d := &s.snapshot
 	next, isKnown := d.restore.PredictNextRequest(received.body)
-	isComparisonDue := d.canAskAlternate() && (d.isComparisonOwed || received.receivedAt.Sub(d.awaitedSince) > slowFactor*d.fastestResponse)
+	isComparisonDue := d.canAskAlternate() && (d.isComparisonOwed || responseTime > slowFactor*d.fastestResponse)
 	if isKnown && received.source == d.source && !isComparisonDue && d.restore.RequestRoom() {
 		d.requestID, d.isPrefetching = d.requestID+1, true
 		s.sendRequest(received.receivedAt, &d.requester, d.source, KindGetParts, &next)

@@ -128,3 +128,12 @@ func IsDeferredRecord(record []byte) bool { return hasDomain(record, tagDeferred
 func hasDomain(record []byte, tag codec.Tag) bool {
 	return bytes.HasPrefix(record, []byte("N"+tag.Domain))
 }
+
+// HeaderPrefix decodes the header of a block record, and skips its body. Every other record has another tag.
+type HeaderPrefix struct{ protocol.Header }
+
+// Code implements codec.Value, only for decoding.
+func (h *HeaderPrefix) Code(c *codec.Codec) {
+	h.Header.Code(c)
+	c.SkipRest()
+}

@@ -1,11 +1,14 @@
 package blockstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/nalora/nalora/internal/core/chain/damage"
 	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -66,6 +69,11 @@ func (r *Run) Code(c *codec.Codec) {
 // Verify checks r against the trusted document of its epoch, and returns its blocks, of which there
 // is at least one. It checks no transaction signature.
 func (r *Run) Verify(network protocol.NetworkID, document *protocol.StakeDocument) ([]*protocol.Block, error) {
+	return r.VerifyOnCores(network, document, 1)
+}
+
+// VerifyOnCores is Verify on at most coreCount cores. It decodes at most that many bodies that are not finalized.
+func (r *Run) VerifyOnCores(network protocol.NetworkID, document *protocol.StakeDocument, coreCount int) ([]*protocol.Block, error) {
 	if err := r.Last.Certified.Verify(network, document); err != nil {
 		return nil, err
 	}
@@ -76,21 +84,33 @@ func (r *Run) Verify(network protocol.NetworkID, document *protocol.StakeDocumen
 	if len(r.Blocks) == 0 {
 		return nil, fmt.Errorf("%w: the run has no block", protocol.ErrInvalidProof)
 	}
-	blocks := make([]*protocol.Block, len(r.Blocks))
-	expectedHash := protocol.HashValue(last)
-	for index := len(blocks) - 1; index >= 0; index-- {
-		block := new(protocol.Block)
-		if err := codec.Decode(r.Blocks[index], block); err != nil {
+	blocks, errs := make([]*protocol.Block, len(r.Blocks)), make([]error, len(r.Blocks))
+	for index, expectedHash := len(blocks)-1, protocol.HashValue(last); index >= 0; index-- {
+		var prefix HeaderPrefix
+		if err := codec.Decode(r.Blocks[index], &prefix); err != nil {
 			return nil, err
 		}
-		if protocol.HashValue(&block.Header) != expectedHash || block.Header.Epoch != document.Epoch {
+		if protocol.HashValue(&prefix.Header) != expectedHash || prefix.Epoch != document.Epoch {
 			return nil, fmt.Errorf("%w: block %d of the run is not the finalized block %s of epoch %d",
 				protocol.ErrInvalidProof, index, expectedHash, document.Epoch)
 		}
-		if err := CheckBodyHash(block); err != nil {
-			return nil, err
+		expectedHash = prefix.ParentHash
+	}
+	var hasFailed atomic.Bool
+	parallel.RunIndexes(coreCount, len(blocks), func(index int) {
+		if hasFailed.Load() {
+			return
 		}
-		blocks[index], expectedHash = block, block.Header.ParentHash
+		blocks[index] = new(protocol.Block)
+		if errs[index] = codec.Decode(r.Blocks[index], blocks[index]); errs[index] == nil {
+			errs[index] = CheckBodyHash(blocks[index])
+		}
+		if errs[index] != nil {
+			hasFailed.Store(true)
+		}
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return nil, err
 	}
 	return blocks, nil
 }

@@ -32,8 +32,11 @@ func (s *Store) OpenWriter(id, byteCount uint64) (Writer, error) {
 }
 
 // WriteRecord appends record, and syncs after each syncBytes.
-func (w Writer) WriteRecord(record []byte) error {
-	if _, err := w.Segments.Append(blockstore.RawRecord(record)); err != nil || w.Segments.CountBufferedBytes() < syncBytes {
+func (w Writer) WriteRecord(record []byte) error { return w.BufferRecord(record, syncBytes) }
+
+// BufferRecord appends record, and syncs once maxBytes are buffered.
+func (w Writer) BufferRecord(record []byte, maxBytes int) error {
+	if _, err := w.Segments.Append(blockstore.RawRecord(record)); err != nil || w.Segments.CountBufferedBytes() < maxBytes {
 		return err
 	}
 	return w.Segments.Sync()

@@ -35,6 +35,7 @@ type blockState struct {
 	// earlierSet holds the records of the finished rounds, or is empty.
 	earlierSet recordstore.IndexSet
 	sortBuffer []uint32
+	deferred   deferredUpdate
 }
 
 func (t *Table) countCommitted() int {
@@ -63,7 +64,8 @@ func (t *Table) RunBlock(layout protocol.StateLayout, coreCount int, execute fun
 
 // FinishEarlyRound finishes a round that is not the block's last, and evicts pages. All receipts must be hashed.
 func (t *Table) FinishEarlyRound(coreCount int) {
-	t.finishRound(nil, coreCount)
+	t.completeRecords(coreCount)
+	t.updateTree(nil, coreCount)
 	t.block.earlierSet.GrowSet(t.Size)
 	for entry := range t.block.undo.ListEntries() {
 		t.block.earlierSet.InsertIndex(entry.Index)
@@ -73,7 +75,13 @@ func (t *Table) FinishEarlyRound(coreCount int) {
 
 // FinishBlock finishes the last round on at most coreCount cores. Each record that needs a blind gets a new one from secret.
 func (t *Table) FinishBlock(secret *protocol.Hash, coreCount int) {
-	t.finishRound(secret, coreCount)
+	t.completeRecords(coreCount)
+	t.finishLinkedBlock(secret, coreCount)
+}
+
+// finishLinkedBlock follows completeRecords.
+func (t *Table) finishLinkedBlock(secret *protocol.Hash, coreCount int) {
+	t.updateTree(secret, coreCount)
 	// The secret depends on the whole block, so the earlier rounds have hashed their records with the old blinds.
 	for round := range slices.Chunk(t.block.earlierSet.TakeIndexes(nil), t.GetRoundLength()) {
 		t.evictPages()
@@ -88,9 +96,9 @@ func (t *Table) FinishBlock(secret *protocol.Hash, coreCount int) {
 	t.block.earlierSet = t.block.earlierSet[:0]
 }
 
-// finishRound links the new accounts, and updates the tree once for all modified ones.
-func (t *Table) finishRound(secret *protocol.Hash, coreCount int) {
-	if linkedSize := t.tree.CountRecords(); linkedSize < t.Size {
+// completeRecords links the round's new accounts, and hashes its extensions.
+func (t *Table) completeRecords(coreCount int) {
+	if linkedSize := max(t.tree.CountRecords(), t.block.deferred.size); linkedSize < t.Size {
 		t.linkAccounts(linkedSize, coreCount)
 	}
 	var modifiedSets []*nonceset.Set
@@ -112,13 +120,16 @@ func (t *Table) finishRound(secret *protocol.Hash, coreCount int) {
 	nonceset.HashSets(modifiedSets, coreCount)
 	t.block.extendedIndexes = t.block.extendedIndexes[:0]
 	clear(t.block.missingKeyHashes)
-	t.updateTree(secret, coreCount)
 }
 
 // updateTree empties dirtyIndexes and linkedPages. If secret is nil, it derives no blind.
 func (t *Table) updateTree(secret *protocol.Hash, coreCount int) {
 	block := &t.block
-	block.dirtyIndexes, block.sortBuffer = sortIndexes(block.dirtyIndexes, block.sortBuffer, t.Size)
+	if t.HasDeferredUpdate() {
+		block.dirtyIndexes = block.deferred.takeIndexes(block.dirtyIndexes, t.Size)
+	} else {
+		block.dirtyIndexes, block.sortBuffer = sortIndexes(block.dirtyIndexes, block.sortBuffer, t.Size)
+	}
 	slices.Sort(block.linkedPages)
 	block.linkedPages = slices.Compact(block.linkedPages)
 	for _, changes := range t.changeSets {
@@ -176,6 +187,9 @@ func (t *Table) dropUndoLog(position int) {
 func (t *Table) Rollback(coreCount int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.HasDeferredUpdate() {
+		t.updateTree(nil, coreCount)
+	}
 	last := len(t.speculative) - 1
 	undo := t.speculative[last]
 	for offset, entry := range t.listOrderEntries(undo.storeSize) {

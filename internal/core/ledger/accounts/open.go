@@ -25,7 +25,7 @@ func OpenTable(
 			Extensions: make([]*recordstore.ExtensionPage, pageCount),
 		},
 		index: newAccountIndex(new(recordstore.Store), 1), pager: pager{absentCount: pageCount},
-		order: addressorder.NewOrder(addressorder.SortPrefixesFrom(stored.Order.EndIndex, createdPrefixes), size),
+		order: addressorder.NewOrder(addressorder.SortPrefixesFrom(stored.Order.EndIndex, createdPrefixes, 1), size),
 	}
 	t.tree = commitment.NewTree(commitment.Hasher{Store: &t.Store, Layout: layout}, roots, make([]*merkle.Page, pageCount))
 	changes := t.TrackChanges()
@@ -98,8 +98,6 @@ func (p *Preload) Read() {
 // Install follows Read between two blocks. It makes those pages resident that are still absent and unchanged.
 func (p *Preload) Install() {
 	if t := p.table; p.isRead && !t.exceedsResidentLimit() {
-		t.installPages(slices.DeleteFunc(p.pages, func(page pagestore.Page) bool {
-			return t.Pages[page.Index] != nil || t.tree.GetPageRoots(page.Index) != page.Roots
-		}))
+		t.installUnchanged(p.pages)
 	}
 }

@@ -2,14 +2,11 @@ package addressorder
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
-	"math/bits"
 	"slices"
 
 	"github.com/tidwall/btree"
 
-	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -39,42 +36,6 @@ func (e Entry) isBefore(other Entry) bool {
 // GetSuccessor returns the lowest possible entry after e.
 func (e Entry) GetSuccessor() Entry {
 	return Entry{e.prefixHigh, e.prefixLow, e.Index + 1}
-}
-
-// SortPrefixes returns an entry for each of prefixes, in the order of Entry.isBefore. Hashes are evenly distributed,
-// so a counting sort by their first bits leaves only short runs to the comparison sort.
-func SortPrefixes(prefixes []uint64, coreCount int) []Entry {
-	shift := 64 - bits.Len(uint(len(prefixes)/16))
-	ends := make([]uint32, 1<<(64-shift)+1) // Until the entries are placed, ends[run] is the start of run.
-	for _, prefix := range prefixes {
-		ends[prefix>>shift+1]++
-	}
-	for run := 1; run < len(ends); run++ {
-		ends[run] += ends[run-1]
-	}
-	entries := make([]Entry, len(prefixes))
-	for index, prefix := range prefixes {
-		entries[ends[prefix>>shift]] = Entry{prefixHigh: uint32(prefix >> 32), prefixLow: uint32(prefix), Index: uint32(index)}
-		ends[prefix>>shift]++
-	}
-	bounds := append([]uint32{0}, ends...)
-	parallel.RunRanges(coreCount, len(ends), 1024, func(begin, end int) {
-		for run := begin; run < end; run++ {
-			slices.SortStableFunc(entries[bounds[run]:bounds[run+1]], func(first, second Entry) int {
-				return cmp.Compare(first.GetPrefix(), second.GetPrefix())
-			})
-		}
-	})
-	return entries
-}
-
-// SortPrefixesFrom is SortPrefixes on one core for the records from firstIndex on.
-func SortPrefixesFrom(firstIndex int, prefixes []uint64) []Entry {
-	entries := SortPrefixes(prefixes, 1)
-	for position := range entries {
-		entries[position].Index += uint32(firstIndex)
-	}
-	return entries
 }
 
 // Order finds the links of protocol.AccountLink, and the accounts that are absent from memory.

@@ -146,11 +146,12 @@ func (h Hasher) HashPages(roots []Roots, firstPage int, pages []*merkle.Page) {
 	}
 }
 
-// HashSubtree returns the roots of the 1<<level records from firstIndex on, and those of the full pages among them.
-func (h Hasher) HashSubtree(firstIndex int, level uint8) (roots Roots, pageRoots []Roots) {
+// HashSubtree returns the roots of the 1<<level records from firstIndex on, and those of the full pages among them. pages is the
+// argument of HashPages for those.
+func (h Hasher) HashSubtree(firstIndex int, level uint8, pages []*merkle.Page) (roots Roots, pageRoots []Roots) {
 	if level >= merkle.PageLevel {
 		pageRoots = make([]Roots, 1<<level/pageLength)
-		h.HashPages(pageRoots, firstIndex/pageLength, nil)
+		h.HashPages(pageRoots, firstIndex/pageLength, pages)
 		return CombineRoots(pageRoots), pageRoots
 	}
 	nodes := make([]protocol.Hash, 1<<level)

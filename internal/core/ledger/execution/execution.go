@@ -23,6 +23,8 @@ type execution struct {
 	parent  *Version
 	version *Version
 	result  *Result
+	// certifiedTree, unless it is nil, replaces the computation of Header.Accounts.
+	certifiedTree *protocol.Tree
 	// coreCount is the number of cores that hash the block, and maxCoreCount that of all cores.
 	coreCount, maxCoreCount int
 
@@ -119,7 +121,7 @@ func (e *execution) finishBlock() (keyChange recentkeys.Change) {
 	parallel.Run(e.coreCount,
 		func() {
 			readErr = checkpointio.CatchUnreadableState(func() error {
-				e.accounts.FinishBlock(&private.Secret, e.coreCount)
+				header.Accounts = e.finishAccounts(&private.Secret)
 				return nil
 			})
 		},
@@ -134,10 +136,23 @@ func (e *execution) finishBlock() (keyChange recentkeys.Change) {
 	if readErr != nil {
 		panic(readErr)
 	}
-	header.Accounts = e.accounts.ComputeTree()
 	e.version.completeHeader(e.parent)
 	e.result.Block.Header = *header
 	return keyChange
+}
+
+// finishAccounts returns Header.Accounts.
+func (e *execution) finishAccounts(secret *protocol.Hash) protocol.Tree {
+	if e.certifiedTree != nil {
+		e.accounts.FinishBlockWithoutTree(secret, e.coreCount)
+		return *e.certifiedTree
+	}
+	coreCount := e.coreCount
+	if e.accounts.HasDeferredUpdate() {
+		coreCount = e.maxCoreCount
+	}
+	e.accounts.FinishBlock(secret, coreCount)
+	return e.accounts.ComputeTree()
 }
 
 func (e *execution) getUnionAccount() *protocol.Address {

@@ -38,12 +38,15 @@ func NewExecutor(genesis *protocol.Genesis, table *accounts.Table, keys *recentk
 func (x *Executor) OmitReceipts() { x.receipts.isReused = true }
 
 // ExecuteBlock pushes a speculative block onto the accounts and the recent keys, and hashes it on at most coreCount cores. The caller
-// must have checked its time, its size and its version.
+// must have checked its time, its size and its version. Unless certifiedTree is nil, it becomes Header.Accounts, and the block ends
+// with accounts.Table.FinishBlockWithoutTree.
 func (x *Executor) ExecuteBlock(
-	parent *Version, blockTime protocol.Timestamp, candidates *protocol.Body, verifySlices BatchVerifier, coreCount int,
+	parent *Version, blockTime protocol.Timestamp, candidates *protocol.Body, verifySlices BatchVerifier, certifiedTree *protocol.Tree,
+	coreCount int,
 ) (result *Result, keyChange recentkeys.Change) {
 	x.accounts.RunBlock(candidates.Version.GetRules().Layout, coreCount, func() {
 		e := x.newExecution(parent, blockTime, candidates, coreCount)
+		e.certifiedTree = certifiedTree
 		e.executeBody(candidates, verifySlices)
 		result, keyChange = e.result, e.finishBlock()
 	})
