@@ -34,6 +34,8 @@ type Statement struct {
 	CompleteUntil time.Time
 	BalanceChange int64    // The sum of the entries' ComputeBalanceChange.
 	Current       *Balance // The account when the statement was started.
+	// UnknownEntryCount counts the entries of a kind that a later protocol version has added. BalanceChange lacks their effect.
+	UnknownEntryCount uint64
 }
 
 // ReadStatement calls visitEntry for each entry of period, in order. Each entry is verified before that
@@ -70,7 +72,9 @@ func (a *Account) ReadStatement(ctx context.Context, period Period, visitEntry f
 			}
 			statement.LastSequence = entry.Sequence
 			if entry.Time >= start {
-				statement.EntryCount++
+				if statement.EntryCount++; !entry.Kind.IsKnown() {
+					statement.UnknownEntryCount++
+				}
 				statement.BalanceChange += entry.ComputeBalanceChange()
 				err = visitEntry(entry)
 			}

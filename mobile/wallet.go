@@ -39,7 +39,8 @@ type Balance appwallet.Balance
 // Tariff has Fee, CurrencyCode and Decimals.
 type Tariff appwallet.Tariff
 
-// Entry has Sequence, Kind, TimeMs, ID, Counterparty, Reference, Amount, Fee, BalanceChange, Reason and KeyHash.
+// Entry has Sequence, Kind, TimeMs, ID, Counterparty, Reference, Amount, Fee, BalanceChange, Reason and KeyHash. The Kind "unknown"
+// needs a newer release of this library: its BalanceChange is 0, whatever its effect was.
 type Entry appwallet.Entry
 
 // EntryList holds consecutive entries, the oldest first.

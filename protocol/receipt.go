@@ -40,13 +40,18 @@ const (
 	ReceiptUnfrozen
 )
 
-var receiptKindNames = [...]string{
+var receiptKindNames = []string{
 	ReceiptDebit: "debit", ReceiptCredit: "credit", ReceiptRejected: "rejected", ReceiptVoid: "void",
 	ReceiptFees: "fees", ReceiptRelease: "release", ReceiptForfeit: "forfeit", ReceiptCancelled: "cancelled", ReceiptImported: "imported",
 	ReceiptIssued: "issued", ReceiptFrozen: "frozen", ReceiptUnfrozen: "unfrozen",
 }
 
-func (k ReceiptKind) String() string { return formatEnum(receiptKindNames[:], uint8(k)) }
+func (k ReceiptKind) String() string { return formatEnum(receiptKindNames, uint8(k)) }
+
+// IsKnown reports whether this build knows the effect of k. A later protocol version can add kinds.
+func (k ReceiptKind) IsKnown() bool {
+	return int(k) < len(receiptKindNames) && receiptKindNames[k] != ""
+}
 
 func formatEnum(names []string, value uint8) string {
 	if int(value) < len(names) && names[value] != "" {
@@ -164,8 +169,11 @@ func (r *Receipt) UsesNonce() bool {
 }
 
 // GetEntryKind returns the name of Kind, or "redeemed" for the debit of a redemption. That is encoded as a debit, so that a
-// wallet of version 1 or 2 still computes its balance change.
+// wallet of version 1 or 2 still computes its balance change. It returns "unknown" unless Kind.IsKnown.
 func (r *Receipt) GetEntryKind() string {
+	if !r.Kind.IsKnown() {
+		return "unknown"
+	}
 	if r.Kind == ReceiptDebit && r.Operation == KindRedeem {
 		return "redeemed"
 	}
@@ -189,16 +197,18 @@ func (r *Receipt) Consumes(transaction *TransactionContent) bool {
 	return r.UsesNonce() && r.Nonce == transaction.Nonce
 }
 
-// ComputeBalanceChange returns the amount by which the receipt changed the balance of Account.
+// ComputeBalanceChange returns the amount by which the receipt changed the balance of Account. For a Kind that is not
+// IsKnown it returns 0, which need not be the change.
 func (r *Receipt) ComputeBalanceChange() int64 {
 	switch r.Kind {
 	case ReceiptDebit:
 		return -int64(r.Amount + r.Fee)
 	case ReceiptRejected, ReceiptCancelled, ReceiptImported:
 		return -int64(r.Fee)
-	default:
+	case ReceiptCredit, ReceiptFees, ReceiptRelease, ReceiptForfeit, ReceiptIssued:
 		return int64(r.Amount)
 	}
+	return 0
 }
 
 // ReceiptProof proves some receipts of one block with one certificate and one multi-proof.

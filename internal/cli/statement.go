@@ -158,6 +158,11 @@ func formatStatementSummary(summary *jsonview.Statement, currency protocol.Curre
 	if summary.BalanceChange < 0 {
 		change = "-" + currency.FormatAmount(uint64(-summary.BalanceChange))
 	}
+	if summary.UnknownEntryCount > 0 {
+		return fmt.Sprintf("Entries: %d, proved complete until %s. The change of the balance is unknown: %d are of a kind that needs a "+
+			"newer release of nalora. The account is %s.",
+			summary.EntryCount, summary.CompleteUntil.Format(time.RFC3339), summary.UnknownEntryCount, summary.Address)
+	}
 	text := fmt.Sprintf("Entries: %d, proved complete until %s. The balance changed by %s",
 		summary.EntryCount, summary.CompleteUntil.Format(time.RFC3339), change)
 	if summary.ClosingBalance != nil {

@@ -54,6 +54,9 @@ function convertEntry(entry: Entry, ownAddress: string, { formatAmount, entries 
   if (kind === "rejected" && counterparty !== ownAddress) {
     return { ...payment, ...describeRejection(entry.reason, feeSentence), amount: formatAmount(amount) };
   }
+  if (kind === "unknown") {
+    return { ...common, title: "Unknown entry", label: "Recorded", amount: "", text: "This wallet is too old to explain this entry. Your balance includes it. Update the wallet." };
+  }
   const change = balanceChange < 0n ? `−${formatAmount(-balanceChange)}` : `+${formatAmount(balanceChange)}`;
   return { ...common, reference: entry.reference || undefined, title: operationLabels[kind] ?? "Account operation", label: kind === "rejected" ? "Rejected" : "Recorded", amount: change, text: feeSentence };
 }

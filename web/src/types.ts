@@ -68,8 +68,9 @@ export interface Balance {
 export interface Entry {
   /** Counts from 1, without a gap. */
   sequence: number;
-  /** A debit is a payment from the account and a credit is one to it. The receipt kinds in the API reference explain the others. */
-  kind: "debit" | "credit" | "rejected" | "cancelled" | "imported" | "void" | "fees" | "release" | "forfeit" | "issued" | "redeemed" | "frozen" | "unfrozen";
+  /** A debit is a payment from the account and a credit is one to it. The receipt kinds in the API reference explain the others.
+   * "unknown" needs a newer release of this package: its balanceChange is 0, whatever its effect was. */
+  kind: "debit" | "credit" | "rejected" | "cancelled" | "imported" | "void" | "fees" | "release" | "forfeit" | "issued" | "redeemed" | "frozen" | "unfrozen" | "unknown";
   time: Date;
   /** The transaction. */
   id: string;

@@ -111,8 +111,10 @@ type Entry struct {
 	Counterparty  *Address     `json:"counterparty,omitempty"`
 
 	// Fee Whole minor units.
-	Fee            Amount    `json:"fee"`
-	Id             *Hash     `json:"id,omitempty"`
+	Fee Amount `json:"fee"`
+	Id  *Hash  `json:"id,omitempty"`
+
+	// Kind It is `unknown` if a later protocol version has added it. The `balance_change` is then 0, whatever its effect was.
 	Kind           string    `json:"kind"`
 	Nonce          *Count    `json:"nonce,omitempty"`
 	PaymentKeyHash *string   `json:"payment_key_hash,omitempty"`
@@ -331,7 +333,8 @@ type Summary struct {
 	LastSequence   Count     `json:"last_sequence"`
 
 	// OpeningBalance Whole minor units.
-	OpeningBalance *Amount `json:"opening_balance,omitempty"`
+	OpeningBalance    *Amount `json:"opening_balance,omitempty"`
+	UnknownEntryCount *Count  `json:"unknown_entry_count,omitempty"`
 }
 
 // Tariff defines model for Tariff.

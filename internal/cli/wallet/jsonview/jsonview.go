@@ -171,7 +171,9 @@ type Statement struct {
 	LastSequence  uint64           `json:"last_sequence"`
 	CompleteUntil time.Time        `json:"complete_until"`
 	BalanceChange int64            `json:"balance_change,string"`
-	// OpeningBalance and ClosingBalance are nil if entries after the period have not been read.
+	// UnknownEntryCount counts the entries of the kind "unknown", whose effect BalanceChange lacks.
+	UnknownEntryCount uint64 `json:"unknown_entry_count,omitzero"`
+	// OpeningBalance and ClosingBalance are nil if entries after the period have not been read. So is the former after an unknown entry.
 	OpeningBalance *uint64 `json:"opening_balance,string,omitzero"`
 	ClosingBalance *uint64 `json:"closing_balance,string,omitzero"`
 }
@@ -181,7 +183,7 @@ func NewStatement(statement *client.Statement) Statement {
 	account := &statement.Current.Account
 	output := Statement{
 		Address: account.Address, EntryCount: statement.EntryCount, LastSequence: statement.LastSequence,
-		CompleteUntil: statement.CompleteUntil, BalanceChange: statement.BalanceChange,
+		CompleteUntil: statement.CompleteUntil, BalanceChange: statement.BalanceChange, UnknownEntryCount: statement.UnknownEntryCount,
 	}
 	if statement.LastSequence == account.EntryCount {
 		output.SetClosingBalance(account.Balance)
@@ -189,8 +191,9 @@ func NewStatement(statement *client.Statement) Statement {
 	return output
 }
 
-// SetClosingBalance also derives the opening balance.
+// SetClosingBalance also derives the opening balance, if the effect of every entry is known.
 func (s *Statement) SetClosingBalance(balance uint64) {
-	s.OpeningBalance = new(balance - uint64(s.BalanceChange))
-	s.ClosingBalance = &balance
+	if s.ClosingBalance = &balance; s.UnknownEntryCount == 0 {
+		s.OpeningBalance = new(balance - uint64(s.BalanceChange))
+	}
 }

@@ -411,7 +411,9 @@ components:
       properties:
         sequence: {$ref: "#/components/schemas/Count"}
         time: {type: string, format: date-time}
-        kind: {type: string}
+        kind:
+          type: string
+          description: It is `unknown` if a later protocol version has added it. The `balance_change` is then 0, whatever its effect was.
         counterparty: {$ref: "#/components/schemas/Address"}
         amount: {$ref: "#/components/schemas/Amount"}
         fee: {$ref: "#/components/schemas/Amount"}
@@ -437,6 +439,7 @@ components:
         last_sequence: {$ref: "#/components/schemas/Count"}
         complete_until: {type: string, format: date-time}
         balance_change: {$ref: "#/components/schemas/SignedAmount"}
+        unknown_entry_count: {$ref: "#/components/schemas/Count"}
         opening_balance: {$ref: "#/components/schemas/Amount"}
         closing_balance: {$ref: "#/components/schemas/Amount"}
     Error:

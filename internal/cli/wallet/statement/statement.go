@@ -48,6 +48,9 @@ type Request struct {
 	Accounts iso20022.Accounts
 }
 
+// ErrUnknownEntries means that the opening and closing balances depend on entries whose effect this release does not know.
+var ErrUnknownEntries = errors.New("the balances need a newer release of nalora, because entries are of an unknown kind")
+
 // ParsePeriod parses two bounds, each empty, a date in UTC, or an RFC 3339 time.
 func ParsePeriod(from, before string) (period client.Period, err error) {
 	parseBound := func(name, text string) time.Time {
@@ -79,12 +82,18 @@ func Write(ctx context.Context, output io.Writer, account *client.Account, reque
 		return nil, fmt.Errorf("the statement is incomplete: %w", err)
 	}
 	summary := jsonview.NewStatement(proved)
-	if (request.NeedsBalances || request.Format == FormatCamt053) && summary.ClosingBalance == nil {
+	needsBalances := request.NeedsBalances || request.Format == FormatCamt053
+	if needsBalances && proved.UnknownEntryCount > 0 {
+		return nil, fmt.Errorf("%w: %d in the period", ErrUnknownEntries, proved.UnknownEntryCount)
+	}
+	if needsBalances && summary.ClosingBalance == nil {
 		// Another gateway can serve this read from an older block, so its end is that of the proved balance.
 		laterPeriod := client.Period{Start: proved.CompleteUntil, End: (proved.Current.Header.Time + 1).Time()}
 		later, err := account.ReadStatement(ctx, laterPeriod, func(*protocol.Receipt) error { return nil })
 		if err != nil {
 			return nil, fmt.Errorf("read the entries after the period: %w", err)
+		} else if later.UnknownEntryCount > 0 {
+			return nil, fmt.Errorf("%w: %d after the period", ErrUnknownEntries, later.UnknownEntryCount)
 		}
 		summary.SetClosingBalance(proved.Current.Account.Balance - uint64(later.BalanceChange))
 	}
