@@ -13,7 +13,7 @@ type Body struct {
 	Slices       []Slice
 	Notices      []Notice
 	Transactions []*Transaction
-	// Version selects the rules. It is zero in a block of the current version.
+	// Version selects the rules of a block from before FirstRollingVersion. It is zero in later blocks.
 	Version FormatVersion
 }
 

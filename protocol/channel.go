@@ -138,7 +138,7 @@ func CopyReferences(entries []OutboxEntry) {
 
 // codeFields defines the format that AppendEncoding writes and parseEntry reads.
 func (e *OutboxEntry) codeFields(c *codec.Codec) {
-	c.Tag(tagOutboxEntry)
+	e.codeTag(c)
 	e.TransactionID.Code(c)
 	e.Sender.Code(c)
 	e.Recipient.Code(c)

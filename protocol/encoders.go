@@ -118,7 +118,7 @@ func (r NonceRanges) AppendEncoding(output []byte) []byte {
 // AppendEncoding appends the encoding of e to output.
 func (e *OutboxEntry) AppendEncoding(output []byte) []byte {
 	output, b := reserveFields(output)
-	offset := b.putTag(&tagOutboxEntry, false)
+	offset := b.putTag(&tagOutboxEntry, e.isTestEntry())
 	offset = b.putHash(offset, &e.TransactionID)
 	offset = b.putAddress(offset, &e.Sender)
 	offset = b.putAddress(offset, &e.Recipient)

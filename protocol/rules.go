@@ -7,10 +7,11 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// Version is the newest protocol version that this build can execute.
-const Version = 5
+// FirstRollingVersion is the first version whose Rules the stake document selects. Earlier ones were installed on all nodes
+// together, so documents do not name them, and the tags of their bodies do.
+const FirstRollingVersion = 5
 
-// FormatVersion selects the Rules of a block. The zero value stands for Version.
+// FormatVersion selects Rules. The zero value stands for FirstRollingVersion.
 type FormatVersion uint8
 
 // The versions that have rules of their own. Version 3 added only transactions that version 2 could not decode.
@@ -36,6 +37,7 @@ const (
 
 // Rules holds every difference between the versions in how a block executes.
 type Rules struct {
+	testRules      //nolint:unused // Only the test version has fields.
 	Version        FormatVersion
 	bodyTagVersion uint8
 	Layout         StateLayout
@@ -50,6 +52,8 @@ type Rules struct {
 	ChecksResolutions bool
 	// AcceptsRestartNotices lets the first notice of a block append restart markers.
 	AcceptsRestartNotices bool
+	// RequiresActivationStake activates a version with IsActivationStake instead of a quorum, and accepts withdrawn announcements.
+	RequiresActivationStake bool
 	// RecentKeyLifetime is how long a shard keeps a payment key beyond its newest MaxRecentKeys, up to MaxRetainedKeys.
 	RecentKeyLifetime time.Duration
 }
@@ -72,6 +76,7 @@ func buildRules() []Rules {
 	version5 := version4
 	version5.Version, version5.bodyTagVersion, version5.Layout = Version5, 5, LayoutSplit
 	version5.RecentKeyLifetime = 20 * time.Second
+	version5.RequiresActivationStake = true
 
 	return []Rules{version1, version2, version4, version5}
 }
@@ -79,23 +84,39 @@ func buildRules() []Rules {
 // GetRules returns the rules of the newest version up to v. The caller must not modify them.
 func (v FormatVersion) GetRules() *Rules {
 	index := len(allRules) - 1
-	for allRules[index].Version > cmp.Or(v, Version) {
+	for allRules[index].Version > cmp.Or(v, FirstRollingVersion) {
 		index--
 	}
 	return &allRules[index]
 }
 
-// IsCurrent reports whether a leader may propose a block of version v.
-func (v FormatVersion) IsCurrent() bool { return v.GetRules().Version == Version }
+// IsCurrent reports whether a leader may propose a body with v, which then executes under the rules of its stake document.
+func (v FormatVersion) IsCurrent() bool { return v == 0 || v >= FirstRollingVersion }
 
-// codeBodyTag codes v as the tag of a Body. Decoding yields the zero value for Version.
+// GetActiveVersion returns the protocol version under which the committee of d proposes blocks.
+func (d *StakeDocument) GetActiveVersion() uint64 { return max(d.ProtocolVersion, FirstRollingVersion) }
+
+// GetRules returns the rules of GetActiveVersion, or this build's newest if it lacks those.
+func (d *StakeDocument) GetRules() *Rules {
+	return FormatVersion(min(d.GetActiveVersion(), Version)).GetRules()
+}
+
+// SelectRules returns the rules under which b executes in the epoch of document.
+func (b *Body) SelectRules(document *StakeDocument) *Rules {
+	if b.Version.IsCurrent() {
+		return document.GetRules()
+	}
+	return b.Version.GetRules()
+}
+
+// codeBodyTag codes v as the tag of a Body. Decoding yields the zero value from FirstRollingVersion on.
 func (v *FormatVersion) codeBodyTag(c *codec.Codec) {
 	tag := tagBody
 	tag.Version = v.GetRules().bodyTagVersion
 	if encoded := c.Buffer(); c.IsDecoding() {
-		tag.Version, *v = allRules[len(allRules)-1].bodyTagVersion, 0
-		for _, rules := range allRules[:len(allRules)-1] {
-			if len(encoded) >= 4 && encoded[3] == rules.bodyTagVersion {
+		tag.Version, *v = Version5.GetRules().bodyTagVersion, 0
+		for _, rules := range allRules {
+			if len(encoded) >= 4 && encoded[3] == rules.bodyTagVersion && !rules.Version.IsCurrent() {
 				tag.Version, *v = rules.bodyTagVersion, rules.Version
 			}
 		}

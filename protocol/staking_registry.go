@@ -107,6 +107,7 @@ func (t *Term) Code(c *codec.Codec) {
 
 // Registry is the staking and governance state of one shard. Its hash is Header.RegistryHash.
 type Registry struct {
+	testRegistryFields
 	// DocumentHash names the stake document in force: that of the next epoch after a closing block.
 	DocumentHash Hash
 	Parameters   Parameters
@@ -114,7 +115,7 @@ type Registry struct {
 	// PendingParameters and PendingUnion take effect at the next boundary. Nil means no change.
 	PendingParameters *Parameters
 	PendingUnion      *Union
-	// TargetVersion is the protocol version that takes effect once a quorum announces support for it.
+	// TargetVersion is the protocol version that takes effect once members with IsActivationStake announce it.
 	TargetVersion   uint64
 	UnionNonces     Nonces // The nonces of the executed resolutions.
 	NextValidatorID uint64
@@ -133,6 +134,7 @@ type Registry struct {
 
 // Code implements codec.Value.
 func (r *Registry) Code(c *codec.Codec) {
+	r.codeTestFields(c)
 	extensionCount := c.VersionedTag(tagRegistry, r.isExtended(), r.Issued|r.Redeemed != 0, r.RestartView != 0)
 	isExtended, hasTotals, hasRestart := extensionCount >= 1, extensionCount >= 2, extensionCount >= 3
 	r.DocumentHash.Code(c)

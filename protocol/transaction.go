@@ -106,7 +106,7 @@ func (t *TransactionContent) Code(c *codec.Codec) {
 
 // Validate checks everything that depends on neither state, time nor the signature.
 func (t *TransactionContent) Validate(network NetworkID, shardCount int) error {
-	return t.validateFields(network, shardCount, KindOrder)
+	return t.substituteTestKind().validateFields(network, shardCount, KindOrder)
 }
 
 func (t *TransactionContent) validateFields(network NetworkID, shardCount int, highestKind TransactionKind) error {

@@ -17,7 +17,7 @@ import (
 // allocations against genesis; those errors wrap protocol.ErrInvalidGenesis or protocol.ErrUnknownShard.
 func NewState(genesis *protocol.Genesis, shard protocol.ShardID, allocations protocol.AllocationReader, coreCount int) (*State, error) {
 	return newGenesisState(genesis, shard, allocations, coreCount, func() (*accounts.Table, error) {
-		return accounts.NewGenesisTable(shard, allocations, execution.CurrentRules.Layout, coreCount)
+		return accounts.NewGenesisTable(shard, allocations, protocol.Version5.GetRules().Layout, coreCount)
 	})
 }
 
@@ -27,7 +27,7 @@ func NewPagedState(
 	genesis *protocol.Genesis, shard protocol.ShardID, allocations protocol.AllocationReader, coreCount int, writer RecordWriter,
 ) (*State, error) {
 	return newGenesisState(genesis, shard, allocations, coreCount, func() (*accounts.Table, error) {
-		return accounts.WriteGenesisTable(shard, allocations, execution.CurrentRules.Layout, coreCount, writer)
+		return accounts.WriteGenesisTable(shard, allocations, protocol.Version5.GetRules().Layout, coreCount, writer)
 	})
 }
 

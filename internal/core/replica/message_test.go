@@ -35,6 +35,6 @@ func FuzzNoticeMessage(f *testing.F) {
 func TestProposalOfAnEarlierProtocolVersionIsRejected(t *testing.T) {
 	for _, body := range []protocol.Body{{Version: protocol.Version1}, {Version: protocol.Version2}} {
 		_, err := new(application).decodeProposal(codec.Encode(&Proposal{Time: 1, Body: body}))
-		require.ErrorContains(t, err, fmt.Sprint("expected version ", protocol.Version))
+		require.ErrorContains(t, err, fmt.Sprint("expected version ", protocol.FirstRollingVersion))
 	}
 }

@@ -69,6 +69,9 @@ func (a *authorizer) validateContent(content *protocol.TransactionContent) error
 		content = new(*content)
 		content.Nonce = min(content.Nonce, protocol.KeyedNonceBase)
 	}
+	if err := checkTestKind(a.rules, content.Kind); err != nil {
+		return err
+	}
 	return content.Validate(a.parent.Header.Network, len(a.parent.Channels))
 }
 

@@ -41,7 +41,7 @@ func (x *Executor) newExecution(parent *Version, blockTime protocol.Timestamp, c
 		coreCount = 1
 	}
 	clear(x.hasValidSignatures)
-	rules := candidates.Version.GetRules()
+	rules := candidates.SelectRules(&parent.Committee.Document)
 	version := &Version{
 		Header: protocol.Header{
 			Network: parent.Header.Network, Shard: parent.Header.Shard, Epoch: parent.Committee.Document.Epoch,

@@ -10,9 +10,6 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// CurrentRules are those of a block that this build proposes.
-var CurrentRules = protocol.FormatVersion(protocol.Version).GetRules()
-
 // Executor executes blocks on the accounts and the recent keys of one shard. It is not safe for concurrent use.
 type Executor struct {
 	genesis    *protocol.Genesis
@@ -44,7 +41,7 @@ func (x *Executor) ExecuteBlock(
 	parent *Version, blockTime protocol.Timestamp, candidates *protocol.Body, verifySlices BatchVerifier, certifiedTree *protocol.Tree,
 	coreCount int,
 ) (result *Result, keyChange recentkeys.Change) {
-	x.accounts.RunBlock(candidates.Version.GetRules().Layout, coreCount, func() {
+	x.accounts.RunBlock(candidates.SelectRules(&parent.Committee.Document).Layout, coreCount, func() {
 		e := x.newExecution(parent, blockTime, candidates, coreCount)
 		e.certifiedTree = certifiedTree
 		e.executeBody(candidates, verifySlices)
@@ -55,7 +52,7 @@ func (x *Executor) ExecuteBlock(
 
 // CheckTransaction returns the reason for which a block on parent with blockTime would skip transaction if it came first, or nil.
 func (x *Executor) CheckTransaction(parent *Version, transaction *protocol.Transaction, blockTime protocol.Timestamp) error {
-	checker := authorizer{accounts: x.accounts, recentKeys: x.recentKeys, parent: parent, blockTime: blockTime, rules: CurrentRules}
+	checker := authorizer{accounts: x.accounts, recentKeys: x.recentKeys, parent: parent, blockTime: blockTime, rules: parent.GetRules()}
 	_, err := checker.authorizeTransaction(transaction)
 	return err
 }
@@ -82,5 +79,5 @@ func (v *Version) CheckNotice(notice *protocol.Notice) error {
 	if notice.RestartOrderHash != nil {
 		return fmt.Errorf("%w: only a leader adds the notice of a restart order", staking.ErrInvalidNotice)
 	}
-	return v.newTransition(CurrentRules).ApplyNotice(notice)
+	return v.newTransition(v.GetRules()).ApplyNotice(notice)
 }

@@ -152,6 +152,9 @@ func (e *execution) applyOperation(
 	case protocol.KindOrder:
 		return e.applyOrder(transaction)
 	default:
+		if reason, isTestKind := e.applyTestKind(transaction, debit); isTestKind {
+			return reason
+		}
 		return e.staking.ApplyTransaction(&transaction.TransactionContent)
 	}
 	return protocol.ReasonNone
@@ -171,5 +174,6 @@ func (e *execution) creditTransfer(entry *protocol.OutboxEntry) *protocol.Receip
 	receipt.Counterparty = entry.Sender
 	receipt.Nonce = entry.Nonce
 	receipt.Reference = entry.Reference
+	describeTestEntry(entry, receipt)
 	return receipt
 }

@@ -31,7 +31,7 @@ func (t *Transition) CloseEpoch(origin, blockTime protocol.Timestamp) (*protocol
 	document := &committee.Document
 
 	stakes := selectStakes(registry.Validators, t.rules.WaitsForSuccessors)
-	if hasReadyQuorum(registry.Validators, stakes, registry.TargetVersion) {
+	if t.canActivateTarget(stakes) {
 		document.ProtocolVersion = registry.TargetVersion
 	}
 	var payouts []Payout

@@ -36,7 +36,8 @@ func (t *Transition) applyReady(ready *protocol.Ready) error {
 		return fmt.Errorf("%w: ready for shard %d of %s with version %d, expected shard %d of %s and at least version %d", ErrInvalidNotice,
 			ready.Shard, ready.Network, ready.MaxProtocolVersion, t.document.Shard, t.network, t.document.ProtocolVersion)
 	}
-	if ready.Epoch != t.document.Epoch || !t.registry.NeedsReady(ready.NodeKey) {
+	isWithdrawal := t.rules.RequiresActivationStake && t.registry.IsWithdrawal(ready.NodeKey, ready.MaxProtocolVersion)
+	if ready.Epoch != t.document.Epoch || (!t.registry.NeedsReady(ready.NodeKey) && !isWithdrawal) {
 		return fmt.Errorf("%w: epoch %d awaits no ready from %s for epoch %d", ErrStaleNotice, t.document.Epoch, ready.NodeKey, ready.Epoch)
 	}
 	validator := t.registry.FindValidator(ready.NodeKey)
@@ -53,7 +54,7 @@ func (t *Transition) applyReady(ready *protocol.Ready) error {
 	}
 	validator = t.modifyValidator(validator)
 	validator.ReadyVersion = ready.MaxProtocolVersion
-	if nextKey != validator.ConsensusKey {
+	if nextKey != validator.ConsensusKey && !isWithdrawal {
 		validator.PendingConsensusKey = nextKey
 	}
 	return nil

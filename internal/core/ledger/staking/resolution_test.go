@@ -77,8 +77,9 @@ func TestParametersAndUnionChangeAtTheBoundary(t *testing.T) {
 	require.Equal(t, uint64(18), f.GetBalance(f.Network.Genesis.Shards[0].UnionAccount))
 }
 
-func TestProtocolVersionWaitsForAQuorumThatSupportsIt(t *testing.T) {
+func TestProtocolVersionWaitsForAQuorumInABlockOfVersion4(t *testing.T) {
 	f := newFixture(t, 10, 10, 9, 1)
+	f.Version = protocol.Version4
 	f.applyOperation(f.approveResolution(protocol.ResolutionContent{ProtocolVersion: protocol.Version + 1}))
 	closeWithUpgraded := func(indexes ...int) uint64 {
 		for _, index := range indexes {

@@ -144,13 +144,16 @@ func (s *selection) isConcentrated() bool {
 
 // hasReadyQuorum reports whether validators that announced at least version hold a quorum of stakes.
 func hasReadyQuorum(validators []protocol.Validator, stakes []uint64, version uint64) bool {
-	var readyStake uint64
+	return protocol.IsQuorum(sumReadyStake(validators, stakes, version), sumStakes(stakes))
+}
+
+func sumReadyStake(validators []protocol.Validator, stakes []uint64, version uint64) (readyStake uint64) {
 	for index := range validators {
 		if validators[index].ReadyVersion >= version {
 			readyStake += stakes[index]
 		}
 	}
-	return protocol.IsQuorum(readyStake, sumStakes(stakes))
+	return readyStake
 }
 
 // findExcessiveIncrease returns the heaviest validator that a join or increase takes to 1/3 or more, or -1.

@@ -1,0 +1,6 @@
+//go:build version6
+
+package staking
+
+// RecordPledge counts one protocol.KindPledge.
+func (t *Transition) RecordPledge() { t.modifyRegistry().PledgeCount++ }
