@@ -46,7 +46,7 @@ var workloads = []struct {
 			return rand.NewZipf(random, 1.01, 1, 74).Uint64()
 		}
 		return random.Uint64()
-	}), []int{64, 256, 1024, 2048, 4096, 8192}, false},
+	}), []int{64, 256, 1024, 2048, 4096, 8192, 16000}, false},
 	{"one_key", prepareItems(func(*rand.Rand) uint64 { return 0 }), []int{64, 256, 2048}, false},
 	{"one_invalid", prepareItems((*rand.Rand).Uint64), []int{17, 256, 2048}, true},
 }

@@ -104,7 +104,7 @@ func TestSmallBatchesShareOneSignatureCheck(t *testing.T) {
 		f.Tick(startTime)
 	}
 	require.Equal(t, 1, f.verifier.activeJobCount)
-	require.Nil(t, f.takeUnverified())
+	require.Nil(t, f.takeUnverified(f.sources))
 }
 
 func TestSmallBatchIsVerifiedWithoutAProposal(t *testing.T) {

@@ -8,43 +8,16 @@ import (
 	"github.com/nalora/nalora/protocol/signature"
 )
 
-const (
-	// A signature check has a fixed cost of about 25 signatures, so fewer than minVerifierJobTransactions
-	// wait until a proposal needs them, or for maxVerificationDelay, so that a leader that must propose at once has them.
-	minVerifierJobTransactions = 128
-	maxVerificationDelay       = 125 * time.Millisecond
-	// verifierJobTransactions is the size at which a signature check takes no further batch. Larger checks
-	// cost less per signature, but delay their first batch.
-	verifierJobTransactions = 2048
-)
-
 type verifierState struct {
 	activeJobCount int
 	required       []*entry // The newest proposal names them.
 	// servedCost is the source.verifiedCost at which the last source had its turn.
 	servedCost int
+	// timePerTransaction is that of the last job of at least verifierJobTransactions, or 0.
+	timePerTransaction time.Duration
 }
 
 func isUnverified(queued *entry) bool { return queued.state == stateUnverified }
-
-func (p *Pool) isVerifierJobDue(now time.Time) bool {
-	if p.verifier.activeJobCount >= p.config.VerifierCount {
-		return false
-	}
-	transactionCount := 0
-	for _, queue := range p.sources {
-		for _, queued := range queue.entries {
-			if !isUnverified(queued) {
-				continue
-			}
-			transactionCount += len(queued.transactions)
-			if transactionCount >= minVerifierJobTransactions || now.Sub(queued.receivedAt) >= maxVerificationDelay {
-				return true
-			}
-		}
-	}
-	return false
-}
 
 // HasVerificationBacklog reports whether most gateways with batches have unverified ones, which together fill a signature check.
 func (p *Pool) HasVerificationBacklog() bool {
@@ -66,16 +39,16 @@ func (p *Pool) HasVerificationBacklog() bool {
 	return 2*waitingCount > gatewayCount && transactionCount >= verifierJobTransactions
 }
 
-// takeUnverified returns the next batch to verify, or nil: one that a proposal needs, or else the oldest of the source
-// that has had the least cost verified.
-func (p *Pool) takeUnverified() (taken *entry) {
+// takeUnverified returns the next batch to verify, or nil: one that a proposal needs, or else the oldest of the one among
+// sources that has had the least cost verified.
+func (p *Pool) takeUnverified(sources []*source) (taken *entry) {
 	verifier := &p.verifier
 	if index := slices.IndexFunc(verifier.required, isUnverified); index >= 0 {
 		taken, verifier.required = verifier.required[index], verifier.required[index+1:]
 		return taken
 	}
 	var next *source
-	for _, queue := range p.sources {
+	for _, queue := range sources {
 		if next == nil || queue.verifiedCost < next.verifiedCost {
 			if oldest := queue.findFirst(isUnverified); oldest != nil {
 				next, taken = queue, oldest
@@ -90,12 +63,15 @@ func (p *Pool) takeUnverified() (taken *entry) {
 }
 
 // StartVerifiers starts the signature checks of all waiting batches, as far as Config.VerifierCount permits.
-func (p *Pool) StartVerifiers(startedAt time.Time) {
+func (p *Pool) StartVerifiers(now time.Time) { p.startJobs(now, p.sources) }
+
+// startJobs is StartVerifiers for the batches of sources and of the newest proposal.
+func (p *Pool) startJobs(startedAt time.Time, sources []*source) {
 	for p.verifier.activeJobCount < p.config.VerifierCount {
 		var job []*entry
 		transactionCount := 0
-		for transactionCount < verifierJobTransactions {
-			next := p.takeUnverified()
+		for limit := p.computeJobLimit(sources); transactionCount < limit; {
+			next := p.takeUnverified(sources)
 			if next == nil {
 				break
 			}
@@ -112,6 +88,9 @@ func (p *Pool) StartVerifiers(startedAt time.Time) {
 			timePerTransaction := now.Sub(startedAt) / time.Duration(transactionCount)
 			for _, verified := range job {
 				verified.verificationTime = timePerTransaction * time.Duration(len(verified.transactions))
+			}
+			if transactionCount >= verifierJobTransactions {
+				p.verifier.timePerTransaction = timePerTransaction
 			}
 			p.finishVerification(now, job, invalidIndexes)
 		})

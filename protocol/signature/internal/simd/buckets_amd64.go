@@ -2,40 +2,31 @@
 
 package simd
 
-import (
-	"math"
-	"math/bits"
-)
+import "math/bits"
 
 // term is twice the index of a point, plus 1 if its digit is negative.
 type term uint16
 
-const (
-	// paddingTerm follows the last bucket of a lane and itself, so the lane can go on while others have terms left.
-	paddingTerm term = 2 * maxPoints
-	endOfBucket term = math.MaxUint16
-)
+// termList holds the terms of one lane in the order of their additions. addTerms reads a few beyond the last. The size is one cache
+// line above a power of two, so the lanes use different cache sets.
+type termList [1<<15 + 32]term
 
-// bucketWorkspace holds the memory of one pass of Pippenger's method. A bucket is a linked list of the terms whose digits have
-// one magnitude. Each lane adds its buckets to one running sum, largest magnitude first. A point of magnitude m is then part of
-// the running sums at the ends of the buckets m to 1, so the total of those sums contains it m times.
+// bucketWorkspace holds the memory of one pass of Pippenger's method. A bucket is the terms whose digits have one magnitude. Each lane
+// adds its buckets to one running sum, largest magnitude first. A point of magnitude m is then part of the running sums at the
+// ends of the buckets m to 1, so the total of those sums contains it m times.
 type bucketWorkspace struct {
-	points     [maxPoints + 1]affineEntry // The last is that of paddingTerm.
-	terms      [2]vector                  // Of two consecutive additions.
+	points     [maxPoints]affineEntry
+	nextTerms  vector
 	runningSum point
-	// bucketSums holds the running sums at the ends of the buckets, by magnitude. Every lane starts in an empty bucket above the largest.
-	bucketSums [maxMagnitude + 2]point
+	// bucketSums holds the running sums at the ends of the buckets, by magnitude.
+	bucketSums [maxMagnitude + 1]point
 
-	firstTerms   [2 * maxMagnitude][laneCount]term // By magnitude. A length that is a power of two saves a bounds check.
-	links        [maxPoints + 1][laneCount]term    // By point: the term that follows its own.
-	magnitudes   [laneCount]uint16                 // Of the bucket that each lane is in.
-	endedBuckets [laneCount * (maxMagnitude + 1)]bucketID
+	terms [laneCount]termList
+	// bucketEnds holds positions in terms, by magnitude. A length that is a power of two saves a bounds check.
+	bucketEnds [2 * maxMagnitude][laneCount]uint16
+	// endedLanes holds, by position in terms, a bit for each lane in which a bucket ends there. It is zero between passes.
+	endedLanes [len(termList{}) + 32]uint8
 }
-
-func repeatTerm(t term) [laneCount]term { return [laneCount]term{t, t, t, t, t, t, t, t} }
-
-// bucketID names one bucket.
-type bucketID struct{ magnitude, lane uint16 }
 
 func (b *bucketWorkspace) storePoints(vectorIndex int, decoded *affinePoint) {
 	var entries [laneCount]*affineEntry
@@ -45,78 +36,78 @@ func (b *bucketWorkspace) storePoints(vectorIndex int, decoded *affinePoint) {
 	storeAffineEntries(&entries, decoded)
 }
 
-// fillBuckets links each point from firstPoint on into one bucket per lane, by the digit of width bits at shift in that lane's word.
+// fillBuckets sorts the points from firstPoint on in each lane, by the digit of width bits at shift in that lane's word. Unlike
+// linked buckets, the result lets addTerms prefetch far enough ahead for a table of points that exceeds the level 2 cache.
 func (b *bucketWorkspace) fillBuckets(scalars []recodedScalar, firstPoint int, shift, width uint) {
-	emptyBuckets := repeatTerm(endOfBucket)
-	for magnitude := range 1<<(width-1) + 1 {
-		b.firstTerms[magnitude] = emptyBuckets
-	}
-	digits := &digitTablesByWidth[width]
+	digits, positions := &digitTablesByWidth[width], b.bucketEnds[:1<<(width-1)+1]
+	getPosition := func(next digit, lane int) *uint16 { return &b.bucketEnds[next.magnitude%(2*maxMagnitude)][lane] }
+	clear(positions)
+	// A loop over the lanes would take twice the instructions.
 	for index := firstPoint; index < len(scalars); index++ {
-		words, links, positiveTerm := &scalars[index], &b.links[index], term(2*index)
-		linkTerm := func(lane int) {
-			next := digits.getDigit(words[lane], shift)
-			firstTerm := &b.firstTerms[next.magnitude%uint16(len(b.firstTerms))][lane]
-			links[lane], *firstTerm = *firstTerm, positiveTerm+term(next.signBit)
-		}
-		// A loop over the lanes would take twice the instructions.
-		linkTerm(0)
-		linkTerm(1)
-		linkTerm(2)
-		linkTerm(3)
-		linkTerm(4)
-		linkTerm(5)
-		linkTerm(6)
-		linkTerm(7)
+		words := &scalars[index]
+		countTerm := func(lane int) { *getPosition(digits.getDigit(words[lane], shift), lane)++ }
+		countTerm(0)
+		countTerm(1)
+		countTerm(2)
+		countTerm(3)
+		countTerm(4)
+		countTerm(5)
+		countTerm(6)
+		countTerm(7)
 	}
-	padding := repeatTerm(paddingTerm)
-	b.firstTerms[0], b.links[paddingTerm/2] = padding, padding // This drops the terms whose digit is zero.
-	b.points[paddingTerm/2] = affineEntry{0: 1, 5: 1}          // The identity.
+	for lane := range laneCount {
+		var start uint16
+		for magnitude := len(positions) - 1; magnitude >= 0; magnitude-- {
+			positions[magnitude][lane], start = start, start+positions[magnitude][lane]
+		}
+	}
+	for index := firstPoint; index < len(scalars); index++ {
+		words, positiveTerm := &scalars[index], term(2*index)
+		storeTerm := func(lane int) {
+			next := digits.getDigit(words[lane], shift)
+			position := getPosition(next, lane)
+			b.terms[lane][*position%(1<<15)] = positiveTerm + term(next.signBit)
+			*position++
+		}
+		storeTerm(0)
+		storeTerm(1)
+		storeTerm(2)
+		storeTerm(3)
+		storeTerm(4)
+		storeTerm(5)
+		storeTerm(6)
+		storeTerm(7)
+	}
 }
 
-// addBuckets adds to each lane of sum the terms of its buckets 1 to bucketCount, times their magnitudes.
+// addBuckets adds to each lane of sum the terms of its buckets 1 to bucketCount, times their magnitudes. A lane that has left its
+// last bucket goes on with the terms whose digit is zero, which reach no sum of a bucket.
 func (b *bucketWorkspace) addBuckets(sum *point, bucketCount int) {
-	terms, nextTerms := &b.terms[0], &b.terms[1]
-	*terms = fillVector(uint64(endOfBucket))
-	for lane := range b.magnitudes {
-		b.magnitudes[lane] = uint16(bucketCount + 1)
+	var magnitudes [laneCount]int
+	lastEnd := 0
+	for lane := range laneCount {
+		magnitudes[lane], lastEnd = bucketCount, max(lastEnd, int(b.bucketEnds[1][lane]))
+		b.nextTerms[lane] = uint64(b.terms[lane][0])
+		for magnitude := 1; magnitude <= bucketCount; magnitude++ {
+			b.endedLanes[b.bucketEnds[magnitude][lane]] |= 1 << lane
+		}
 	}
 	b.runningSum = identityPoint
-	remainingCount := laneCount*(bucketCount+1) - b.storeBucketSums(b.enterBuckets(terms))
-	for lane, first := range terms {
-		nextTerms[lane] = uint64(b.links[first/2][lane])
-	}
-	for ; remainingCount > 0; terms, nextTerms = nextTerms, terms {
-		endedBuckets := b.enterBuckets(nextTerms) // Their last terms are in terms.
-		addTerms(&b.runningSum, &b.points[0], terms, nextTerms, &b.links[0])
-		remainingCount -= b.storeBucketSums(endedBuckets)
+	for position := 0; ; position++ {
+		for lanes := &b.endedLanes[position]; *lanes != 0; *lanes &= *lanes - 1 {
+			lane := bits.TrailingZeros8(*lanes)
+			for magnitude := &magnitudes[lane]; *magnitude > 0 && int(b.bucketEnds[*magnitude][lane]) == position; *magnitude-- {
+				copyLane(&b.bucketSums[*magnitude], &b.runningSum, uint16(lane))
+			}
+		}
+		if position == lastEnd {
+			break
+		}
+		addTerms(&b.runningSum, &b.points[0], &b.nextTerms, &b.terms[0][position+1])
 	}
 	for magnitude := 1; magnitude <= bucketCount; magnitude++ {
 		addPoint(sum, &b.bucketSums[magnitude])
 	}
-}
-
-// enterBuckets replaces each endOfBucket in terms by the first term of the lane's following buckets, and returns the buckets that end.
-func (b *bucketWorkspace) enterBuckets(terms *vector) []bucketID {
-	maskEnd := func(lane int) uint64 { return (terms[lane] + 1) >> 16 << lane }
-	endedLanes := maskEnd(0) | maskEnd(1) | maskEnd(2) | maskEnd(3) | maskEnd(4) | maskEnd(5) | maskEnd(6) | maskEnd(7)
-	count := 0
-	for ; endedLanes != 0; count++ {
-		lane := uint(bits.TrailingZeros64(endedLanes)) % laneCount
-		b.endedBuckets[count] = bucketID{b.magnitudes[lane], uint16(lane)}
-		b.magnitudes[lane]--
-		if terms[lane] = uint64(b.firstTerms[b.magnitudes[lane]][lane]); terms[lane] != uint64(endOfBucket) {
-			endedLanes &= endedLanes - 1
-		}
-	}
-	return b.endedBuckets[:count]
-}
-
-func (b *bucketWorkspace) storeBucketSums(endedBuckets []bucketID) (count int) {
-	for _, bucket := range endedBuckets {
-		copyLane(&b.bucketSums[bucket.magnitude], &b.runningSum, bucket.lane)
-	}
-	return len(endedBuckets)
 }
 
 func copyLane(destination, source *point, lane uint16) {

@@ -4,6 +4,7 @@ package simd
 
 import (
 	"hash/maphash"
+	"math/bits"
 	"slices"
 )
 
@@ -98,7 +99,7 @@ func (w *workspace) decodeVectors(indexes []int, consume pointConsumer) (areVali
 // setPoints sets the encodings of the items' R, of the base point and of the distinct keys, in this order, and v.itemKeys.
 // It returns the number of keys, of which the base point is the first.
 func (v *verifier) setPoints(items []Item) (keyCount int) {
-	clear(v.keySlots[:])
+	v.keySlots = append(v.keySlots[:0], make([]uint16, 4<<bits.Len(uint(len(items))))...)
 	v.itemKeys = v.itemKeys[:0]
 	v.setEncoding(len(items), encodedNegatedBase, baseRoot)
 	keyCount = 1
@@ -120,7 +121,7 @@ func (v *verifier) setPoints(items []Item) (keyCount int) {
 // one. The hash has a secret seed, so a sender cannot choose keys that collide.
 func (v *verifier) findKeySlot(firstKey int, key scalar) *uint16 {
 	for position := maphash.Comparable(v.keySeed, key); ; position++ {
-		slot := &v.keySlots[position%uint64(len(v.keySlots))]
+		slot := &v.keySlots[position&uint64(len(v.keySlots)-1)]
 		if index := firstKey + int(*slot); *slot == 0 || v.encodings[index/laneCount].getLane(index%laneCount) == key {
 			return slot
 		}

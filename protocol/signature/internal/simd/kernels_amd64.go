@@ -86,11 +86,11 @@ func addAddends(p *point, entries *[laneCount]*entry, negatedLanes uint64)
 //go:noescape
 func storeAffineEntries(entries *[laneCount]*affineEntry, q *affinePoint)
 
-// addTerms adds terms to p, prefetches the points of nextTerms, and replaces terms by the links of nextTerms. It does not check
-// the bounds of the arrays at firstPoint and firstLinks, so no term may be endOfBucket.
+// addTerms adds terms to p. It replaces them by the one at nextTerm, in the first termList of an array, and those at that position
+// in the other lanes. It prefetches the points of later terms, and checks no bounds.
 //
 //go:noescape
-func addTerms(p *point, firstPoint *affineEntry, terms, nextTerms *vector, firstLinks *[laneCount]term)
+func addTerms(p *point, firstPoint *affineEntry, terms *vector, nextTerm *term)
 
 //go:noescape
 func addPoint(p, q *point)

@@ -6,8 +6,8 @@ import "math/bits"
 
 const (
 	minPippengerItems = 64
-	// maxPippengerItems holds the largest check of a validator. Splitting one in two costs a tenth more per signature.
-	maxPippengerItems = 8192
+	// maxPippengerItems is the largest number whose terms have 16 bits. Twice as many would cost 6% less per signature.
+	maxPippengerItems = 16384 - laneCount
 	wordBits          = 256 / laneCount // Of each scalar, per lane.
 	// minCoefficientBits is the number of random bits in each lane's word of a coefficient.
 	minCoefficientBits = 128 / laneCount

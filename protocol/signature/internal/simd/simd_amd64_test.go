@@ -217,3 +217,16 @@ func TestHashesOfUnequalLengthsMatchTheStandardLibrary(t *testing.T) {
 		}
 	})
 }
+
+func TestInvalidItemsOfTheLargestSumAreLocated(t *testing.T) {
+	items := signItems(maxPippengerItems+100, 500)
+	expected := []int{0, maxRetriedItems, 9001, len(items) - 1}
+	for _, index := range expected {
+		items[index].Message[0] ^= 1
+	}
+	runWithEachInstructionSet(t, func(t *testing.T, _ *verifier) {
+		for range 2 { // The second call follows a failure.
+			require.Equal(t, expected, FindInvalid(items))
+		}
+	})
+}

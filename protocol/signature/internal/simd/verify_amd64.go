@@ -29,8 +29,10 @@ type Item = struct {
 const (
 	// A failed checkSum locates nothing, so it is not tried while invalid signatures keep arriving.
 	sumsSkippedAfterFailure = 4
-	maxPointVectors         = 2*maxPippengerItems/laneCount + 1 // R and the key of each item, and the base point.
-	maxPoints               = laneCount * maxPointVectors
+	// maxRetriedItems is the size of the sums into which a larger one is divided after it has failed.
+	maxRetriedItems = 2048
+	maxPointVectors = 2*maxPippengerItems/laneCount + 1 // R and the key of each item, and the base point.
+	maxPoints       = laneCount * maxPointVectors
 )
 
 // workspace has no pointers, and only fields of whole cache lines precede a vector, so the allocator aligns every vector.
@@ -53,8 +55,8 @@ type verifier struct {
 	hashInputs [laneCount][]byte
 
 	keySums  []scalar
-	recoded  [maxPoints]recodedScalar      // The scalars of the points.
-	keySlots [4 * maxPippengerItems]uint16 // A hash table with linear probing.
+	recoded  [maxPoints]recodedScalar // The scalars of the points.
+	keySlots []uint16                 // A hash table with linear probing. Its length is a power of two.
 	keySeed  maphash.Seed
 	itemKeys []int
 	// remainingSkipCount is the number of upcoming batches that go straight to checkLanes.
@@ -79,19 +81,11 @@ func FindInvalid(items []Item) (invalidIndexes []int) {
 	defer verifiers.Put(v)
 	var suspectIndexes []int
 	visitChunks(items, maxPippengerItems, func(offset int, chunk []Item) {
-		if v.remainingSkipCount > 0 {
-			v.remainingSkipCount--
-		} else if len(chunk) >= minPippengerItems && v.checkSum(chunk) {
-			return
+		if len(chunk) <= maxRetriedItems || v.remainingSkipCount > 0 || !v.checkSum(chunk) {
+			visitChunks(chunk, maxRetriedItems, func(innerOffset int, inner []Item) {
+				suspectIndexes = v.appendSuspects(suspectIndexes, offset+innerOffset, inner)
+			})
 		}
-		visitChunks(chunk, maxStrausGroups*laneCount, func(innerOffset int, inner []Item) {
-			failedLanes := v.checkLanes(inner)
-			for index := 0; failedLanes != 0 && index < len(inner); index++ {
-				if failedLanes>>(index%laneCount)&1 == 1 {
-					suspectIndexes = append(suspectIndexes, offset+innerOffset+index)
-				}
-			}
-		})
 	})
 	if len(items) <= laneCount {
 		return suspectIndexes
@@ -112,6 +106,24 @@ func FindInvalid(items []Item) (invalidIndexes []int) {
 		}
 	}
 	return invalidIndexes
+}
+
+// appendSuspects appends offset plus the index of each of items that shares a lane of checkLanes with an invalid one.
+func (v *verifier) appendSuspects(suspectIndexes []int, offset int, items []Item) []int {
+	if v.remainingSkipCount > 0 {
+		v.remainingSkipCount--
+	} else if len(items) >= minPippengerItems && v.checkSum(items) {
+		return suspectIndexes
+	}
+	visitChunks(items, maxStrausGroups*laneCount, func(chunkOffset int, chunk []Item) {
+		failedLanes := v.checkLanes(chunk)
+		for index := 0; failedLanes != 0 && index < len(chunk); index++ {
+			if failedLanes>>(index%laneCount)&1 == 1 {
+				suspectIndexes = append(suspectIndexes, offset+chunkOffset+index)
+			}
+		}
+	})
+	return suspectIndexes
 }
 
 // visitChunks splits items into the fewest chunks of at most maxLength, and makes their lengths similar.

@@ -69,8 +69,8 @@ var kernelDefinitions = []struct {
 	}},
 	{"addTerms", func(k *kernel) {
 		p, table := k.declarePointer("p"), k.loadPointer(k.declareArgument("firstPoint"))
-		terms, nextTerms := k.declarePointer("terms"), k.declarePointer("nextTerms")
-		k.followTerms(table, terms, nextTerms, k.declareArrayPointer("firstLinks", linkBytes))
+		terms := k.declarePointer("terms")
+		k.advanceTerms(table, terms, k.declareArrayPointer("nextTerm", termListBytes))
 		q := splitAffinePoint(k.gatherWords(k.locateTerms(table, terms), 3*limbCount, maxCarriedLimb))
 		negatedMask := k.spreadSignBit(k.shiftLeft(k.loadVectors(terms, 1, unbounded)[0], 63))
 		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), q, negatedMask))...)

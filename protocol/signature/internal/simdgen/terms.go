@@ -6,8 +6,13 @@ import (
 	"strings"
 )
 
-// A term is twice the index of a point, plus a sign bit. A point takes two cache lines in its table, and has one link per lane.
-const linkBytes = 2
+// A term is twice the index of a point, plus a sign bit. A point takes two cache lines in its table.
+const (
+	termBytes     = 2
+	termListBytes = termBytes * (1<<15 + 32) // The size of simd.termList.
+	// prefetchDistance is a number of additions that take longer than a read from main memory.
+	prefetchDistance = 4
+)
 
 // loadTerm returns the instructions that set register to one lane of the vector at terms, without its sign bit.
 func loadTerm(terms pointer, lane int, register string) []string {
@@ -28,14 +33,17 @@ func (k *kernel) locateTerms(table, terms pointer) (lanes []pointer) {
 	return lanes
 }
 
-// followTerms prefetches the points of nextTerms, and overwrites terms with their links.
-func (k *kernel) followTerms(table, terms, nextTerms, links pointer) {
-	address, link := pointer{register: laneRegisters[0]}, laneRegisters[1]
-	k.interleavedRegisters = []string{address.register, link, terms.register}
+// advanceTerms overwrites terms with those at nextTerm in each lane's list, and prefetches the points of later ones.
+func (k *kernel) advanceTerms(table, terms, nextTerm pointer) {
+	address := pointer{register: laneRegisters[0]}
+	k.interleavedRegisters = []string{address.register, terms.register}
 	for lane := range k.registerLanes {
-		k.interleaved = slices.Concat(k.interleaved, loadTerm(nextTerms, lane, address.register), []string{
-			fmt.Sprintf("MOVWQZX %s(%s*%d), %s", links.advanceBytes(linkBytes*lane), address.register, linkBytes*laneCount/2, link),
-			fmt.Sprintf("MOVQ %s, %s", link, terms.advanceBytes(wordBytes*lane)),
+		next := nextTerm.advanceBytes(termListBytes * lane)
+		k.interleaved = slices.Concat(k.interleaved, []string{
+			fmt.Sprintf("MOVWQZX %s, %s", next, address.register),
+			fmt.Sprintf("MOVQ %s, %s", address.register, terms.advanceBytes(wordBytes*lane)),
+			fmt.Sprintf("MOVWQZX %s, %s", next.advanceBytes(termBytes*prefetchDistance), address.register),
+			"ANDQ $-2, " + address.register,
 		}, locatePoint(table, address.register), []string{"PREFETCHT0 " + address.String(), "PREFETCHT0 " + address.advance(1).String()})
 	}
 }
@@ -43,7 +51,7 @@ func (k *kernel) followTerms(table, terms, nextTerms, links pointer) {
 // interleaveLines merges k.interleaved into lines, after the last line that addresses memory through one of
 // k.interleavedRegisters. There the idle scalar units execute them at no cost.
 func (k *kernel) interleaveLines(lines []string) []string {
-	const spacing = 4
+	const spacing = 8
 	start := 0
 	for index, line := range lines {
 		if slices.ContainsFunc(k.interleavedRegisters, func(register string) bool { return strings.Contains(line, "("+register+")") }) {
