@@ -21,13 +21,17 @@ type Account struct {
 	PaymentKeys KeyChain
 	// Controls is nil for most accounts, and otherwise selects version 3.
 	Controls *Controls
+	// Attachment is empty except in some accounts that no key controls: the slot of an Authorization, a Reserve, or a node of
+	// the ledger's index of slots.
+	Attachment []byte
 }
 
 // Code implements codec.Value.
 func (a *Account) Code(c *codec.Codec) { a.codeFields(c, a.Nonces.Unused.Code) }
 
-// codeFields defines the format. The message that AppendHashInput writes differs from it only in codeUnused.
+// codeFields defines the format. The message that AppendHashInput writes differs from it only in codeUnused and the Attachment.
 func (a *Account) codeFields(c *codec.Codec, codeUnused func(c *codec.Codec)) {
+	a.codeAttachment(c)
 	extensionCount := c.VersionedTag(tagAccount, a.PaymentKeys.Count > 0, a.Controls != nil)
 	isExtended, hasControls := extensionCount >= 1, extensionCount >= 2
 	a.Address.Code(c)
@@ -56,7 +60,7 @@ func (a *Account) codeFields(c *codec.Codec, codeUnused func(c *codec.Codec)) {
 }
 
 // ComputeHash returns the account's hash in the state tree: that of its encoding with the unused nonces
-// replaced by their optional hash.
+// replaced by their optional hash, and an Attachment by its hash.
 func (a *Account) ComputeHash() Hash {
 	return sha256.Sum256(a.AppendHashInput(nil, new(a.Nonces.Unused.ComputeHash())))
 }
@@ -113,6 +117,11 @@ func (p *AccountProof) Code(c *codec.Codec) {
 
 // Verify returns the state of address under the trusted header, or nil if it has no account there.
 func (p *AccountProof) Verify(header *Header, address Address) (*Account, error) {
+	return p.verifyWithPrefix(header, address, nil)
+}
+
+// verifyWithPrefix is Verify for an account whose hash input starts with prefix.
+func (p *AccountProof) verifyWithPrefix(header *Header, address Address, prefix []byte) (*Account, error) {
 	if address.Shard != header.Shard {
 		return nil, fmt.Errorf("%w: header of shard %d for an address on shard %d", ErrInvalidProof, header.Shard, address.Shard)
 	}
@@ -121,7 +130,7 @@ func (p *AccountProof) Verify(header *Header, address Address) (*Account, error)
 		if p.Account.Address != address || p.Link.AddressHash != addressHash {
 			return nil, fmt.Errorf("%w: proof is not for the account %s", ErrInvalidProof, address)
 		}
-		accountHash = p.Account.ComputeHash()
+		accountHash = sha256.Sum256(p.Account.AppendHashInput(prefix, new(p.Account.Nonces.Unused.ComputeHash())))
 	} else if bytes.Compare(addressHash[:], p.Link.AddressHash[:]) <= 0 ||
 		(p.Link.NextHash != (Hash{}) && bytes.Compare(addressHash[:], p.Link.NextHash[:]) >= 0) {
 		return nil, fmt.Errorf("%w: link does not exclude the account %s", ErrInvalidProof, address)

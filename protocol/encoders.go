@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -132,6 +133,9 @@ func (e *OutboxEntry) AppendEncoding(output []byte) []byte {
 // their ComputeHash, which a caller can keep between blocks.
 func (a *Account) AppendHashInput(output []byte, unusedHash *Hash) []byte {
 	isExtended := a.PaymentKeys.Count > 0 || a.Controls != nil
+	if len(a.Attachment) > 0 {
+		output = appendAttachmentHash(output, sha256.Sum256(a.Attachment))
+	}
 	output, b := reserveFields(output)
 	offset := b.putTag(&tagAccount, isExtended)
 	offset = b.putAddress(offset, &a.Address)

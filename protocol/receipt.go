@@ -24,7 +24,8 @@ const (
 	ReceiptVoid
 	// ReceiptFees: the union account received Amount, the fees of one block.
 	ReceiptFees
-	// ReceiptRelease: Account, a validator's owner, received Amount at the end of unbonding.
+	// ReceiptRelease: Account, a validator's owner, received Amount at the end of unbonding. With an Operation, Account is a payer
+	// and Amount has left an authorization: KindRelease if that has closed, and KindCapture if it stays open.
 	ReceiptRelease
 	// ReceiptForfeit: the union account received Amount, the bond of a validator that Counterparty owned.
 	ReceiptForfeit
@@ -91,6 +92,11 @@ const (
 	ReasonNodeKeyLimit      // The validator has MaxFormerNodeKeys former node keys.
 	ReasonReferenceUsed     // Another resolution of this shard has issued, or redeemed, with the same bank reference.
 	ReasonUnpayableFee      // The resolution raises the fee above what its submitter keeps.
+
+	ReasonAuthorizationExpiry   // The expiry is not after the block time, or exceeds AuthorizationTerms.GetMaxLifetime.
+	ReasonAuthorizationLimit    // The payer has MaxOpenAuthorizations.
+	ReasonAuthorizationClosed   // The sender has no open authorization with that ID.
+	ReasonAuthorizationReserved // Only the capture key can release a hold before its expiry.
 )
 
 var rejectionReasonNames = [...]string{
@@ -99,6 +105,7 @@ var rejectionReasonNames = [...]string{
 	"not_approved", "resolution_expired", "resolution_nonce", "version_downgrade",
 	"daily_limit", "order_nonce", "order_expired", "frozen", "freezing_disabled", "supply_limit",
 	"node_key_limit", "reference_used", "unpayable_fee",
+	"authorization_expiry", "authorization_limit", "authorization_closed", "authorization_reserved",
 }
 
 func (r RejectionReason) String() string { return formatEnum(rejectionReasonNames[:], uint8(r)) }

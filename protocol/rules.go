@@ -54,6 +54,8 @@ type Rules struct {
 	AcceptsRestartNotices bool
 	// RequiresActivationStake activates a version with IsActivationStake instead of a quorum, and accepts withdrawn announcements.
 	RequiresActivationStake bool
+	// AcceptsAuthorizations admits KindAuthorize, KindRelease and KindCapture.
+	AcceptsAuthorizations bool
 	// RecentKeyLifetime is how long a shard keeps a payment key beyond its newest MaxRecentKeys, up to MaxRetainedKeys.
 	RecentKeyLifetime time.Duration
 }
@@ -75,6 +77,7 @@ func buildRules() []Rules {
 
 	version5 := version4
 	version5.Version, version5.bodyTagVersion, version5.Layout = Version5, 5, LayoutSplit
+	version5.AcceptsAuthorizations = true
 	version5.RecentKeyLifetime = 20 * time.Second
 	version5.RequiresActivationStake = true
 

@@ -66,7 +66,8 @@ type emptyPayload struct{}
 func (*emptyPayload) Code(*codec.Codec) {}
 
 // DecodePayload returns the payload of a transaction other than a transfer: *AccountKeys, *Resolution,
-// *KeyProof, *KeyChange, *Order, *QuorumSettings, or a node key as *PublicKey. Errors wrap ErrInvalidPayload.
+// *KeyProof, *KeyChange, *Order, *QuorumSettings, *AuthorizationTerms, *AuthorizationID, *Capture, or a node key as *PublicKey.
+// Errors wrap ErrInvalidPayload.
 func (t *TransactionContent) DecodePayload() (codec.Value, error) {
 	var payload codec.Value
 	switch t.Kind {
@@ -78,6 +79,12 @@ func (t *TransactionContent) DecodePayload() (codec.Value, error) {
 		payload = new(Order)
 	case KindSetQuorum:
 		payload = new(QuorumSettings)
+	case KindAuthorize:
+		payload = new(AuthorizationTerms)
+	case KindRelease:
+		payload = new(AuthorizationID)
+	case KindCapture:
+		payload = new(Capture)
 	case KindRegister:
 		payload = new(KeyProof)
 	case KindChangeValidatorKeys:
@@ -111,6 +118,10 @@ func (t *TransactionContent) validateOperation(shardCount int) error {
 		err = t.validateResolution(payload)
 	case *QuorumSettings:
 		err = payload.Validate()
+	case *AuthorizationTerms:
+		err = t.validateTerms(payload, shardCount)
+	case *Capture:
+		err = t.validateCapture(payload, shardCount)
 	case *Order:
 		if shard := payload.Account.Shard; shard != t.Sender.Shard {
 			return fmt.Errorf("%w: order is for an account of shard %d, and its sender is on shard %d", ErrInvalidPayload, shard,

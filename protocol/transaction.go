@@ -35,11 +35,17 @@ const (
 	KindOrder
 	// KindSetQuorum is valid only as the Kind of an Order.
 	KindSetQuorum
+	// KindAuthorize creates an Authorization. Its Amount is what that reserves.
+	KindAuthorize
+	// KindRelease closes an Authorization of its sender.
+	KindRelease
+	// KindCapture collects under an Authorization. Its Sender is that one's slot, and its Key is the capture key.
+	KindCapture
 )
 
 var transactionKindNames = [...]string{
 	"transfer", "set_account_keys", "resolution", "register", "bond", "unbond", "leave", "change_validator_keys", "cancel", "import",
-	"redeem", "order", "set_quorum",
+	"redeem", "order", "set_quorum", "authorize", "release", "capture",
 }
 
 func (k TransactionKind) String() string { return formatEnum(transactionKindNames[:], uint8(k)) }
@@ -106,19 +112,19 @@ func (t *TransactionContent) Code(c *codec.Codec) {
 
 // Validate checks everything that depends on neither state, time nor the signature.
 func (t *TransactionContent) Validate(network NetworkID, shardCount int) error {
-	return t.substituteTestKind().validateFields(network, shardCount, KindOrder)
+	return t.substituteTestKind().validateFields(network, shardCount, KindSetQuorum)
 }
 
-func (t *TransactionContent) validateFields(network NetworkID, shardCount int, highestKind TransactionKind) error {
+func (t *TransactionContent) validateFields(network NetworkID, shardCount int, excludedKind TransactionKind) error {
 	switch {
 	case t.Network != network:
 		return fmt.Errorf("%w: transaction is for %s, expected %s", ErrWrongNetwork, t.Network, network)
 	case int(max(t.Sender.Shard, t.Recipient.Shard)) >= shardCount:
 		return fmt.Errorf("%w %d: the network has %d shards", ErrUnknownShard, max(t.Sender.Shard, t.Recipient.Shard), shardCount)
-	case t.Kind > highestKind:
+	case t.Kind > KindCapture || t.Kind == excludedKind:
 		return fmt.Errorf("%w: unknown transaction kind %d", ErrInvalidPayload, t.Kind)
 	case !t.HasMaxFee && (!t.PaymentKey.IsZero() || t.Kind >= KindCancel):
-		return fmt.Errorf("%w: a payment key and the kinds cancel, import, redeem and order need a fee limit", ErrInvalidPayload)
+		return fmt.Errorf("%w: a payment key and the kinds from cancel on need a fee limit", ErrInvalidPayload)
 	case t.Kind == KindImport && t.PaymentKey.IsZero():
 		return fmt.Errorf("%w: an import needs one", ErrInvalidPaymentKey)
 	case !t.PaymentKey.IsZero() && t.Kind != KindImport && t.Nonce != 0:
@@ -127,7 +133,7 @@ func (t *TransactionContent) validateFields(network NetworkID, shardCount int, h
 		return fmt.Errorf("%w %d: expected 1 to %d; higher nonces belong to payment keys", ErrInvalidNonce, t.Nonce, uint64(KeyedNonceBase))
 	case t.Kind.hasAmount() && (t.Amount == 0 || t.Amount > MaxAmount):
 		return fmt.Errorf("%w %d: expected 1 to %d", ErrInvalidAmount, t.Amount, uint64(MaxAmount))
-	case !t.Kind.hasAmount() && t.Amount != 0:
+	case !t.Kind.hasAmount() && t.Amount != 0 && t.Kind != KindAuthorize:
 		return fmt.Errorf("%w %d: expected 0 for kind %s", ErrInvalidAmount, t.Amount, t.Kind)
 	case !t.Kind.HasReference():
 		return t.validateOperation(shardCount)

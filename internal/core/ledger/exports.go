@@ -42,6 +42,8 @@ var (
 	ErrFrozen             = execution.ErrFrozen
 	ErrDailyLimit         = execution.ErrDailyLimit
 	ErrQuorumRequired     = execution.ErrQuorumRequired
+	ErrCaptureTerms       = execution.ErrCaptureTerms
+	ErrCaptureUnfunded    = execution.ErrCaptureUnfunded
 	ErrBlockLimit         = execution.ErrBlockLimit
 	ErrStaleSlice         = execution.ErrStaleSlice
 	ErrInvalidBlock       = execution.ErrInvalidBlock

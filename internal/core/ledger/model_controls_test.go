@@ -117,12 +117,12 @@ func (m *model) findRejection(content *protocol.TransactionContent, fee uint64) 
 			return m.findRejection(new(payload.BuildContent()), fee)
 		}())
 	}
-	return protocol.ReasonNone
+	return m.findAuthorizationRejection(content)
 }
 
 func (m *model) findOrderRejection(order *protocol.Order) protocol.RejectionReason {
 	account, controls := cmp.Or(m.findAccount(order.Account), &protocol.Account{Address: order.Account}), m.readControls(order.Account)
-	movesMoney, approvers, isOwnKey := order.Amount > 0, controls.Quorum, false
+	movesMoney, approvers, isOwnKey := order.Amount > 0 || order.Kind >= protocol.KindAuthorize, controls.Quorum, false
 	if approvers.Threshold == 0 {
 		approvers = protocol.Union{Threshold: 1, Keys: []protocol.PublicKey{account.RecoveryKey}}
 		isOwnKey = account.RecoveryKey == protocol.PublicKey{}
@@ -153,6 +153,9 @@ func (m *model) executeOperation(transaction *protocol.Transaction, receipt prot
 		m.createAccount(resolution.Action.ComputeRecordAddress())
 		m.writeControls(resolution.Action.ComputeRecordAddress(), protocol.Controls{OrderCount: 1})
 	}
+	if terms, isTerms := decoded.(*protocol.AuthorizationTerms); isTerms {
+		m.createAuthorization(transaction, terms, &receipt)
+	}
 	m.appendReceipt(receipt)
 	sender, controls := m.findAccount(transaction.Sender), m.readControls(transaction.Sender)
 	switch payload := decoded.(type) {
@@ -163,6 +166,8 @@ func (m *model) executeOperation(transaction *protocol.Transaction, receipt prot
 		sender.Key, sender.RecoveryKey = payload.OperatingKey, protocol.PublicKey{}
 		controls.Quorum, controls.DailyLimit = payload.Quorum, payload.DailyLimit
 		m.writeControls(transaction.Sender, controls)
+	case *protocol.AuthorizationID:
+		m.releaseAuthorization(m.findOpen(*payload))
 	case *protocol.Resolution:
 		m.executeAction(payload, transaction.ID)
 	case *protocol.Order:

@@ -33,6 +33,7 @@ type model struct {
 	blockTime protocol.Timestamp
 	receipts  []protocol.Receipt
 	modelControls
+	modelAuthorizations
 }
 
 type modelKey struct {
@@ -78,6 +79,11 @@ func computeWindowStart(highest uint64) uint64 {
 }
 
 func (m *model) canExecute(transaction *protocol.Transaction) bool {
+	if transaction.UsesAuthorizations() && m.layout != protocol.LayoutSplit {
+		return false
+	} else if transaction.Kind == protocol.KindCapture {
+		return m.canCapture(transaction)
+	}
 	sender := m.findAccount(transaction.Sender)
 	if sender == nil || sender.Balance < m.computeFee(transaction) || m.isBlockedByControls(transaction) ||
 		(transaction.HasMaxFee && (m.layout == protocol.LayoutPlain || transaction.MaxFee < m.computeFee(transaction))) ||
@@ -114,6 +120,9 @@ func (m *model) isUnused(sender *protocol.Account, transaction *protocol.Transac
 }
 
 func (m *model) computeFee(transaction *protocol.Transaction) uint64 {
+	if transaction.Kind == protocol.KindCapture {
+		return m.fee * uint64(len(decodeCapture(transaction).Legs))
+	}
 	sender := m.findAccount(transaction.Sender)
 	if keyCount := sender.PaymentKeys.Count; transaction.Kind == protocol.KindImport && keyCount < sender.EntryCount-keyCount {
 		return 0
@@ -150,6 +159,10 @@ func (m *model) useNonce(sender *protocol.Account, nonce uint64) {
 }
 
 func (m *model) executeTransaction(transaction *protocol.Transaction) {
+	if transaction.Kind == protocol.KindCapture {
+		m.executeCapture(transaction)
+		return
+	}
 	sender := m.findAccount(transaction.Sender)
 	fee, nonce := m.computeFee(transaction), transaction.Nonce
 	if transaction.PaymentKey.IsZero() {
@@ -187,6 +200,9 @@ func newModelDebit(transaction *protocol.Transaction, nonce, fee uint64) protoco
 	if transaction.Kind.HasReference() {
 		receipt.Reference = transaction.Payload
 	}
+	if terms := new(protocol.AuthorizationTerms); transaction.Kind == protocol.KindAuthorize && codec.Decode(transaction.Payload, terms) == nil {
+		receipt.Reference = terms.Reference
+	}
 	return receipt
 }
 
@@ -221,6 +237,7 @@ func (m *model) executeBlock(blockTime protocol.Timestamp, candidates *protocol.
 	next.blockTime = blockTime
 	next.receipts = []protocol.Receipt{}
 	next.blinds = maps.Clone(m.blinds)
+	next.authorizations, next.attachedAddresses = slices.Clone(m.authorizations), nil
 	if next.layout = candidates.Version.GetRules().Layout; m.layout == protocol.LayoutPlain && next.layout != protocol.LayoutPlain {
 		next.migrate()
 	}
@@ -234,13 +251,14 @@ func (m *model) executeBlock(blockTime protocol.Timestamp, candidates *protocol.
 			executed = append(executed, transaction)
 		}
 	}
-	if fees > 0 {
+	if next.expireAuthorizations(); fees > 0 {
 		next.appendReceipt(protocol.Receipt{Kind: protocol.ReceiptFees, Account: m.unionAccount, Amount: fees})
 	}
 	next.forgottenCount = max(0, len(next.usedKeys)-next.keyCapacity)
 	next.secret = sha256.Sum256(secretInput)
 	for index, account := range next.accounts {
-		if slices.ContainsFunc(next.receipts, func(receipt protocol.Receipt) bool { return receipt.Account == account.Address }) {
+		if slices.ContainsFunc(next.receipts, func(receipt protocol.Receipt) bool { return receipt.Account == account.Address }) ||
+			slices.Contains(next.attachedAddresses, account.Address) {
 			next.deriveBlind(1 + index)
 		}
 	}

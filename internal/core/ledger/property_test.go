@@ -38,6 +38,9 @@ type modelMachine struct {
 	preload    *ledger.Preload
 	// outcomeCounts counts the receipts of all runs by kind and by reason, and the skipped transactions by error.
 	outcomeCounts map[string]int
+	// authorized holds the authorizations that any block has created, if drawsAuthorizations is set.
+	authorized          []modelAuthorization
+	drawsAuthorizations bool
 }
 
 func (m *modelMachine) drawAccount(t *rapid.T, shard protocol.ShardID) ledgertest.Account {
@@ -47,6 +50,9 @@ func (m *modelMachine) drawAccount(t *rapid.T, shard protocol.ShardID) ledgertes
 func (m *modelMachine) drawTransaction(t *rapid.T, blockTime protocol.Timestamp) *protocol.Transaction {
 	if len(m.signed) > 0 && rapid.IntRange(0, 3).Draw(t, "retry") == 0 {
 		return m.signed[rapid.IntRange(0, len(m.signed)-1).Draw(t, "index")]
+	}
+	if m.drawsAuthorizations && rapid.IntRange(0, 3).Draw(t, "is authorization") < 3 {
+		return m.drawAuthorizationTransaction(t, blockTime)
 	}
 	if m.network.Genesis.CanFreeze && rapid.Bool().Draw(t, "is control") {
 		return m.drawControlTransaction(t, blockTime)
@@ -128,6 +134,7 @@ func (m *modelMachine) executeBody(t *rapid.T, blockTime protocol.Timestamp, bod
 	next, executed := parent.executeBlock(blockTime, body)
 	require.Equal(t, executed, result.Block.Body.Transactions)
 	require.Equal(t, next.receipts, result.Receipts)
+	m.recordAuthorizations(parent, next)
 	for _, receipt := range result.Receipts {
 		m.outcomeCounts[receipt.GetEntryKind()]++
 		m.outcomeCounts[receipt.Reason.String()]++
@@ -140,7 +147,7 @@ func (m *modelMachine) executeBody(t *rapid.T, blockTime protocol.Timestamp, bod
 	}
 	require.Len(t, result.Skipped, len(candidates)-len(executed))
 	switch {
-	case len(candidates) == 0 || body.Version == protocol.Version1:
+	case len(candidates) == 0 || body.Version == protocol.Version1 || (body.Version == protocol.Version4 && candidates[0].UsesAuthorizations()):
 	case firstErr != nil:
 		require.Equal(t, candidates[0].ID, result.Skipped[0].ID)
 		require.Equal(t, firstErr, result.Skipped[0].Err)
@@ -226,13 +233,17 @@ func TestStateMatchesTheNaiveModel(t *testing.T) { checkAgainstModel(t, ledgerte
 
 // checkAgainstModel draws orders and resolutions only with options.CanFreeze.
 func checkAgainstModel(t *testing.T, options ledgertest.Options) (outcomeCounts map[string]int) {
+	return checkMachine(t, options, false)
+}
+
+func checkMachine(t *testing.T, options ledgertest.Options, drawsAuthorizations bool) (outcomeCounts map[string]int) {
 	options.AccountCount, options.Balance, options.Fee, options.RecentKeys = 62, 100, 2, 3
 	network, outcomeCounts := ledgertest.NewNetwork(options), map[string]int{}
 	rapid.Check(t, func(t *rapid.T) {
 		m := &modelMachine{
 			network: network, state: network.NewState(t, 0), follower: network.NewState(t, 0),
 			models: []*model{newModel(network.Genesis, 0, network.Allocations[0])}, isFinal: map[protocol.Hash]bool{},
-			outcomeCounts: outcomeCounts,
+			outcomeCounts: outcomeCounts, drawsAuthorizations: drawsAuthorizations,
 		}
 		if rapid.Bool().Draw(t, "is genesis paged") {
 			var err error

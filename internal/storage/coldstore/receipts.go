@@ -151,6 +151,12 @@ type receiptPosition struct {
 	transferOrdinal    int // It is negative if the receipt cannot be linked.
 }
 
+// isDerivedFromAuthorization holds for the receipts whose ID is that of no transfer in their block, which a search would read in vain.
+func isDerivedFromAuthorization(receipt *protocol.Receipt) bool {
+	return receipt.Kind == protocol.ReceiptRelease ||
+		(receipt.IsCaptureLeg() && (receipt.Kind == protocol.ReceiptDebit || receipt.Counterparty.Shard == receipt.Account.Shard))
+}
+
 // listPositions links in the order of execution, so that it reads the receipts and their transfers from the processor's cache.
 func listPositions(receipts [][]protocol.Receipt, order *transferOrder) []receiptPosition {
 	positions, ordinals := make([]receiptPosition, 0, maxSegmentReceipts), make([]uint32, len(order.keys))
@@ -163,7 +169,7 @@ func listPositions(receipts [][]protocol.Receipt, order *transferOrder) []receip
 		for index := range receipts[offset] {
 			position := receiptPosition{&receipts[offset][index], uint32(offset), uint32(index), -1}
 			distance, id := -1, &position.receipt.TransactionID
-			if !id.IsZero() {
+			if !id.IsZero() && !isDerivedFromAuthorization(position.receipt) {
 				distance = slices.IndexFunc(order.transfers[lastFound:end], func(other transfer) bool { return *other.getID() == *id })
 			}
 			if lastFound += max(0, distance); distance >= 0 && checker.canLink(position.receipt, order.transfers[lastFound]) {

@@ -120,13 +120,16 @@ func (t *Table) ProveAccount(address *protocol.Address) protocol.AccountProof {
 // HasBlinds reports whether the state tree commits to a blind for each record.
 func (t *Table) HasBlinds() bool { return t.tree.Layout != protocol.LayoutPlain }
 
-// SumBalances returns the sum of all balances, modulo 2^64, on at most coreCount cores. It leaves absent pages absent.
+// SumBalances returns the sum of all balances and holds, modulo 2^64, on at most coreCount cores. It leaves absent pages absent.
 func (t *Table) SumBalances(coreCount int) uint64 {
 	var amount atomic.Uint64
 	t.visitSpans(coreCount, func(span *recordstore.Store) {
 		var spanAmount uint64
 		for index := range uint32(span.Size) {
 			spanAmount += span.GetRecord(index).Balance
+			if authorization := protocol.DecodeAuthorization(span.ReadExtension(index).Attachment); authorization != nil {
+				spanAmount += authorization.GetHeldAmount()
+			}
 		}
 		amount.Add(spanAmount)
 	})

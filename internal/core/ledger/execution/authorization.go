@@ -16,6 +16,7 @@ type authorizer struct {
 	parent     *Version
 	blockTime  protocol.Timestamp
 	rules      *protocol.Rules
+	capture    *checkedCapture // Of the last KindCapture that authorizeTransaction has accepted.
 }
 
 // authorizeTransaction returns the sender's index, or the reason to skip transaction. It formats no
@@ -27,6 +28,9 @@ func (a *authorizer) authorizeTransaction(transaction *protocol.Transaction) (ui
 	}
 	if transaction.Sender.Shard != a.accounts.Shard {
 		return 0, ErrWrongShard
+	}
+	if transaction.Kind == protocol.KindCapture {
+		return recordstore.ListHeadIndex, a.authorizeCapture(transaction)
 	}
 	index, isFound := a.accounts.FindAccount(&transaction.Sender)
 	if !isFound {
@@ -61,6 +65,9 @@ func (a *authorizer) authorizeTransaction(transaction *protocol.Transaction) (ui
 }
 
 func (a *authorizer) validateContent(content *protocol.TransactionContent) error {
+	if !a.rules.AcceptsAuthorizations && content.UsesAuthorizations() {
+		return fmt.Errorf("%w: authorizations need version 5", ErrUnsupportedVersion)
+	}
 	if !a.rules.AcceptsFeeLimits {
 		if content.HasMaxFee {
 			return fmt.Errorf("%w: a block of version 1 takes no transaction of version 2", ErrUnsupportedVersion)

@@ -1,6 +1,8 @@
 package execution
 
 import (
+	"slices"
+
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -89,7 +91,7 @@ func (e *execution) applyOrder(submission *protocol.Transaction) protocol.Reject
 		return reason
 	}
 	e.accounts.ModifyControls(index).OrderCount = order.Nonce
-	e.effects = append(e.effects, &orderDebit{index, transaction, debit})
+	e.effects = slices.Insert(e.effects, 0, effect(&orderDebit{index, transaction, debit})) // Before those of its operation.
 	return protocol.ReasonNone
 }
 

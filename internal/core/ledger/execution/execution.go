@@ -33,6 +33,8 @@ type execution struct {
 	stakingCount       int
 	voidedRangeCount   int
 	examinedOrderCount int
+	captureLegCount    int
+	attachmentBuffer   []byte
 }
 
 func (x *Executor) newExecution(parent *Version, blockTime protocol.Timestamp, candidates *protocol.Body, maxCoreCount int) *execution {
@@ -88,6 +90,7 @@ func (e *execution) executeBody(candidates *protocol.Body, verifySlices BatchVer
 	}
 	e.executeSlices(candidates.Slices, verifySlices)
 	e.executeTransactions(candidates.Transactions)
+	e.expireAuthorizations()
 	e.executeNotices(notices)
 	if e.fees > 0 {
 		e.creditAccount(e.getUnionAccount(), protocol.ReceiptFees, e.fees)

@@ -16,6 +16,9 @@ func VerifiesSignatures(kind protocol.TransactionKind) bool {
 
 // exceedsBlockLimit reports whether transaction needs a kind of work of which the block has done its maximum.
 func (e *execution) exceedsBlockLimit(senderIndex uint32, transaction *protocol.Transaction) bool {
+	if transaction.Kind == protocol.KindCapture {
+		return e.captureLegCount >= protocol.MaxBlockCaptureLegs
+	}
 	return (e.stakingCount == protocol.MaxBlockStakingOperations && VerifiesSignatures(transaction.Kind)) ||
 		(e.voidedRangeCount >= protocol.MaxBlockVoidedRanges && transaction.PaymentKey.IsZero() &&
 			e.accounts.ReadExtension(senderIndex).UnusedNonces.IsVoidedBy(transaction.Nonce))
@@ -63,7 +66,11 @@ func (e *execution) executeRound(candidates []*protocol.Transaction, candidateCo
 		}
 		body.Transactions = append(body.Transactions, transaction)
 		e.transactionIDs = append(e.transactionIDs, transaction.ID[:]...)
-		e.executeTransaction(senderIndex, transaction)
+		if transaction.Kind == protocol.KindCapture {
+			e.executeCapture(transaction, checker.capture)
+		} else {
+			e.executeTransaction(senderIndex, transaction)
+		}
 	}
 }
 
@@ -116,6 +123,8 @@ func describeDebit(debit *protocol.Receipt, transaction *protocol.Transaction, n
 	debit.PaymentKey = transaction.PaymentKey
 	if transaction.Kind.HasReference() {
 		debit.Reference = transaction.Payload
+	} else if transaction.Kind == protocol.KindAuthorize {
+		debit.Reference = readTermsReference(transaction)
 	}
 }
 
@@ -149,6 +158,10 @@ func (e *execution) applyOperation(
 		e.setKeys(senderIndex, &transaction.TransactionContent)
 	case protocol.KindResolution, protocol.KindRedeem:
 		return e.applyResolution(senderIndex, transaction, debit)
+	case protocol.KindAuthorize:
+		return e.applyAuthorize(transaction, debit)
+	case protocol.KindRelease:
+		return e.applyRelease(transaction)
 	case protocol.KindOrder:
 		return e.applyOrder(transaction)
 	default:

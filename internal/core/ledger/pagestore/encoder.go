@@ -16,6 +16,9 @@ const (
 	maxControlsBytes   = 43 + protocol.MaxQuorumKeys*len(protocol.PublicKey{})
 )
 
+// maxAttachmentPrefixBytes bounds the tag and the length that precede an attachment.
+const maxAttachmentPrefixBytes = 7
+
 // typicalRecordBytes fits a record without rotated keys or unused nonces.
 const typicalRecordBytes = 168
 
@@ -28,6 +31,9 @@ func EstimateBytes(records *recordstore.Store, begin, end int) int {
 		if extensions == nil {
 			index |= pageLength - 1
 		} else if extended := extensions[index%pageLength]; extended != nil {
+			if len(extended.Attachment) > 0 {
+				byteCount += maxAttachmentPrefixBytes + len(extended.Attachment)
+			}
 			if byteCount += extended.UnusedNonces.CountRanges() * maxNonceRangeBytes; extended.Controls != nil {
 				byteCount += maxControlsBytes
 			}

@@ -62,6 +62,7 @@ type Extension struct {
 	RecoveryKey  protocol.PublicKey
 	UnusedNonces nonceset.Set
 	Controls     *protocol.Controls
+	Attachment   []byte
 	// Weight is the result of ComputeWeight at the end of the round that last modified the extension.
 	Weight int
 }
@@ -69,8 +70,8 @@ type Extension struct {
 // ComputeWeight returns the number of records that take as much memory as e. The memory limits count records, and a sender
 // chooses the size of its extension.
 func (e *Extension) ComputeWeight() int {
-	const recordBytes, extensionBytes, pageBytes, groupBytes, rangeBytes, controlsBytes = 256, 176, 96, 80, 16, 96
-	byteCount := extensionBytes + pageBytes*len(e.UnusedNonces.Pages) + rangeBytes*e.UnusedNonces.CountRanges()
+	const recordBytes, extensionBytes, pageBytes, groupBytes, rangeBytes, controlsBytes = 256, 192, 96, 80, 16, 96
+	byteCount := extensionBytes + len(e.Attachment) + pageBytes*len(e.UnusedNonces.Pages) + rangeBytes*e.UnusedNonces.CountRanges()
 	for index := range e.UnusedNonces.Pages {
 		byteCount += groupBytes * len(e.UnusedNonces.Pages[index].Groups)
 	}
@@ -93,7 +94,8 @@ var EmptyExtension Extension
 
 // IsEmpty reports whether the account needs no extension.
 func (e *Extension) IsEmpty() bool {
-	return len(e.UnusedNonces.Pages) == 0 && e.Key == protocol.PublicKey{} && e.RecoveryKey == protocol.PublicKey{} && e.Controls == nil
+	return len(e.UnusedNonces.Pages) == 0 && e.Key == protocol.PublicKey{} && e.RecoveryKey == protocol.PublicKey{} && e.Controls == nil &&
+		len(e.Attachment) == 0
 }
 
 type (
@@ -221,14 +223,14 @@ func (s *Store) readAccount(index uint32, account *protocol.Account) {
 	account.Balance, account.Nonces.Highest, account.EntryCount = stored.Balance, stored.HighestNonce, stored.EntryCount
 	account.EntryHash = stored.EntryHash
 	account.PaymentKeys = stored.PaymentKeys
-	account.Controls = extended.Controls
+	account.Controls, account.Attachment = extended.Controls, extended.Attachment
 }
 
 // CopyAccount returns the whole account at index without aliasing the store.
 func (s *Store) CopyAccount(index uint32) (account protocol.Account) {
 	s.readAccount(index, &account)
 	account.Nonces.Unused = s.ReadExtension(index).UnusedNonces.ListRanges()
-	account.Controls = account.Controls.Clone()
+	account.Controls, account.Attachment = account.Controls.Clone(), slices.Clone(account.Attachment)
 	return account
 }
 
@@ -247,7 +249,7 @@ func (s *Store) WriteAccount(index uint32, account *protocol.Account, linkHash p
 	}
 	extended := Extension{
 		Key: account.Key, RecoveryKey: account.RecoveryKey, UnusedNonces: nonceset.NewSet(account.Nonces.Unused),
-		Controls: account.Controls,
+		Controls: account.Controls, Attachment: slices.Clone(account.Attachment),
 	}
 	if extended.IsEmpty() {
 		s.SetExtension(index, nil)
