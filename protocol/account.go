@@ -27,11 +27,13 @@ type Account struct {
 }
 
 // Code implements codec.Value.
-func (a *Account) Code(c *codec.Codec) { a.codeFields(c, a.Nonces.Unused.Code) }
-
-// codeFields defines the format. The message that AppendHashInput writes differs from it only in codeUnused and the Attachment.
-func (a *Account) codeFields(c *codec.Codec, codeUnused func(c *codec.Codec)) {
+func (a *Account) Code(c *codec.Codec) {
 	a.codeAttachment(c)
+	a.codeFields(c, a.Nonces.Unused.Code)
+}
+
+// codeFields defines the format. The message that AppendHashInput writes differs from it only in codeUnused.
+func (a *Account) codeFields(c *codec.Codec, codeUnused func(c *codec.Codec)) {
 	extensionCount := c.VersionedTag(tagAccount, a.PaymentKeys.Count > 0, a.Controls != nil)
 	isExtended, hasControls := extensionCount >= 1, extensionCount >= 2
 	a.Address.Code(c)

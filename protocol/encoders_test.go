@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"crypto/sha256"
 	"slices"
 	"testing"
 
@@ -44,8 +45,13 @@ func TestEncodersMatchTheFieldDefinitions(t *testing.T) {
 
 		account := drawValue(t, func(a *Account) [][]byte { return [][]byte{a.Key[:], a.RecoveryKey[:]} })
 		unusedHash := drawValue(t, func(h *Hash) [][]byte { return [][]byte{h[:8], h[8:16], h[16:24], h[24:]} })
-		requireSameOutput(t, func(c *codec.Codec) { account.codeFields(c, (*PublicKey)(unusedHash).codeOptional) },
-			func(output []byte) []byte { return account.AppendHashInput(output, unusedHash) })
+		requireSameOutput(t, func(c *codec.Codec) {
+			if len(account.Attachment) > 0 {
+				c.Tag(tagAttachment)
+				new(Hash(sha256.Sum256(account.Attachment))).Code(c)
+			}
+			account.codeFields(c, (*PublicKey)(unusedHash).codeOptional)
+		}, func(output []byte) []byte { return account.AppendHashInput(output, unusedHash) })
 	})
 }
 
