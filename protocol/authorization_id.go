@@ -39,7 +39,8 @@ type AuthorizationID struct {
 
 // NewAuthorizationID returns the ID of the authorization that transactionID has created, in a slot whose highest nonce is slotNonce.
 func NewAuthorizationID(shard ShardID, slot uint32, slotNonce uint64, transactionID Hash) AuthorizationID {
-	return AuthorizationID{Shard: shard, Slot: slot, Generation: uint32(slotNonce / noncesPerGeneration), Secret: [16]byte(transactionID[:])}
+	return AuthorizationID{Shard: shard, Slot: slot, Generation: uint32(slotNonce / noncesPerGeneration),
+		Secret: [16]byte(transactionID[:])}
 }
 
 // Code implements codec.Value.

@@ -65,7 +65,8 @@ func TestInvalidAuthorizationsAndCapturesAreRefused(t *testing.T) {
 		"sum overflows":   func(capture *protocol.Capture, _ *uint64) { capture.Legs[1].Amount = protocol.MaxAmount },
 		"unknown shard":   func(capture *protocol.Capture, _ *uint64) { capture.Legs[1].Recipient.Shard = 2 },
 	} {
-		capture := &protocol.Capture{Authorization: protocol.AuthorizationID{Generation: 1}, Legs: []protocol.CaptureLeg{{Amount: 1}, {Amount: 1}}}
+		capture := &protocol.Capture{Authorization: protocol.AuthorizationID{Generation: 1}, Legs: []protocol.CaptureLeg{{Amount: 1},
+			{Amount: 1}}}
 		number := uint64(1)
 		modify(capture, &number)
 		content := capture.NewContent(protocol.NetworkID{}, number, 0, 1)

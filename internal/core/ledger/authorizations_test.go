@@ -84,7 +84,8 @@ func TestAuthorizationsAndExpiriesAreBounded(t *testing.T) {
 	late := newCapture(chain, protocol.Capture{
 		Authorization: ids[len(ids)-1], Legs: []protocol.CaptureLeg{{Recipient: chain.GetAccount(2).Address, Amount: 3}},
 	}, 1)
-	result = chain.AppendBlockAt(chain.State.Head().Header.Time.Add(time.Second), protocol.Body{Transactions: []*protocol.Transaction{late}})
+	result = chain.AppendBlockAt(chain.State.Head().Header.Time.Add(time.Second),
+		protocol.Body{Transactions: []*protocol.Transaction{late}})
 	require.ErrorIs(t, result.Skipped[0].Err, ledger.ErrCaptureTerms)
 	for remaining := len(ids) - protocol.MaxBlockExpiries; remaining >= 0; remaining -= protocol.MaxBlockExpiries {
 		require.Len(t, result.Receipts, 2*protocol.MaxBlockExpiries)

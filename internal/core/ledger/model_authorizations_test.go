@@ -145,7 +145,8 @@ func (m *model) rebuildAttachments(changed *modelAuthorization) {
 func (m *model) findAuthorizationRejection(content *protocol.TransactionContent) protocol.RejectionReason {
 	switch payload, _ := content.DecodePayload(); payload := payload.(type) {
 	case *protocol.AuthorizationTerms:
-		if lifetime := payload.ExpiresAt.Time().Sub(m.blockTime.Time()); lifetime <= 0 || (payload.IsReserved && lifetime > 366*24*time.Hour) {
+		if lifetime := payload.ExpiresAt.Time().Sub(m.blockTime.Time()); lifetime <= 0 ||
+			(payload.IsReserved && lifetime > 366*24*time.Hour) {
 			return protocol.ReasonAuthorizationExpiry
 		}
 	case *protocol.AuthorizationID:
@@ -320,7 +321,8 @@ func (m *modelMachine) drawPayerOperation(
 	}
 	released := m.drawAuthorization(t)
 	if rapid.IntRange(0, 3).Draw(t, "rotates") == 3 {
-		return protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: m.network.DeriveKey("rotated").PublicKey()}), released.created.Payer
+		return protocol.NewSetAccountKeysOperation(protocol.AccountKeys{Key: m.network.DeriveKey("rotated").PublicKey()}),
+			released.created.Payer
 	}
 	return protocol.NewReleaseOperation(released.id),
 		rapid.SampledFrom([]protocol.Address{released.created.Payer, released.created.Payer, sender}).Draw(t, "releaser")

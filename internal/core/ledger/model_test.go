@@ -200,7 +200,8 @@ func newModelDebit(transaction *protocol.Transaction, nonce, fee uint64) protoco
 	if transaction.Kind.HasReference() {
 		receipt.Reference = transaction.Payload
 	}
-	if terms := new(protocol.AuthorizationTerms); transaction.Kind == protocol.KindAuthorize && codec.Decode(transaction.Payload, terms) == nil {
+	if terms := new(protocol.AuthorizationTerms); transaction.Kind == protocol.KindAuthorize && codec.Decode(transaction.Payload,
+		terms) == nil {
 		receipt.Reference = terms.Reference
 	}
 	return receipt

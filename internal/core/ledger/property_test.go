@@ -147,7 +147,8 @@ func (m *modelMachine) executeBody(t *rapid.T, blockTime protocol.Timestamp, bod
 	}
 	require.Len(t, result.Skipped, len(candidates)-len(executed))
 	switch {
-	case len(candidates) == 0 || body.Version == protocol.Version1 || (body.Version == protocol.Version4 && candidates[0].UsesAuthorizations()):
+	case len(candidates) == 0 || body.Version == protocol.Version1 || (body.Version == protocol.Version4 &&
+		candidates[0].UsesAuthorizations()):
 	case firstErr != nil:
 		require.Equal(t, candidates[0].ID, result.Skipped[0].ID)
 		require.Equal(t, firstErr, result.Skipped[0].Err)

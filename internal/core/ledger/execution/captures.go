@@ -147,7 +147,8 @@ func (e *execution) executeCapture(transaction *protocol.Transaction, capture *c
 func (e *execution) payLeg(capture *checkedCapture, leg *protocol.CaptureLeg, id protocol.Hash, nonce uint64) {
 	fee := e.parent.Registry.Parameters.Fee
 	entry := protocol.OutboxEntry{
-		TransactionID: id, Sender: capture.open.Payer, Recipient: leg.Recipient, Nonce: nonce, Amount: leg.Amount - fee, Reference: leg.Reference,
+		TransactionID: id, Sender: capture.open.Payer, Recipient: leg.Recipient, Nonce: nonce, Amount: leg.Amount - fee,
+		Reference: leg.Reference,
 	}
 	e.accounts.ModifyRecord(capture.payerIndex).Balance -= leg.Amount
 	e.fees += fee
