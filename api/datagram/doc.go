@@ -9,6 +9,8 @@
 // It departs from that RFC in these points:
 //
 //   - The keys are random and travel in the HTTPS response instead of being exported from TLS, so a reverse proxy can terminate TLS.
+//   - A client holds one ticket instead of eight. It reuses that until a reply arrives, and repeats an exchange's ID, so an observer can
+//     link those datagrams across a change of address.
 //   - Each Grant has new keys, so a stolen key exposes no earlier exchange.
 //   - The AEAD is AES-256-GCM with random nonces, because the standard library has no AES-SIV.
 //   - A gateway keeps an exchange until it can push the result. A rising counter keeps a replay from redirecting that push.

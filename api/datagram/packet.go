@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -117,9 +118,9 @@ func ParseRequest(packet []byte) (SealedRequest, error) {
 	}, nil
 }
 
-// Open authenticates and decodes the request. The result does not alias the datagram.
+// Open authenticates and decodes the request. It overwrites the ciphertext. The result does not alias the datagram.
 func (s *SealedRequest) Open(key *Key) (*Request, error) {
-	plaintext, err := key.NewAEAD().Open(nil, nil, s.ciphertext, s.header)
+	plaintext, err := key.NewAEAD().Open(s.ciphertext[:0], nil, s.ciphertext, s.header)
 	if err != nil {
 		return nil, ErrInvalid
 	}
@@ -137,18 +138,21 @@ func (s *SealedRequest) Open(key *Key) (*Request, error) {
 // FormatRejection returns the response to a request whose ticket the gateway cannot open.
 func FormatRejection(id *ExchangeID) []byte { return appendHeader(nil, typeRejection, id) }
 
-// SealReply returns the concatenated datagrams of reply. Each but the last has PacketBytes.
-func SealReply(key *Key, id *ExchangeID, reply *Reply) ([]byte, error) {
-	const usualBytes = 2 * fragmentBytes
-	encoded := codec.Append(make([]byte, 0, usualBytes), reply)
+var encodingBuffers = sync.Pool{New: func() any { return new([4 * fragmentBytes]byte) }}
+
+// SealReply appends the datagrams of reply to packets. Each but the last has PacketBytes.
+func SealReply(packets []byte, key *Key, id *ExchangeID, reply *Reply) ([]byte, error) {
+	buffer := encodingBuffers.Get().(*[4 * fragmentBytes]byte)
+	defer encodingBuffers.Put(buffer)
+	encoded := codec.Append(buffer[fragmentBytes+fragmentHeaderBytes:][:0], reply)
 	if len(encoded) > MaxReplyBytes {
 		return nil, ErrTooLarge
 	}
 	count := (len(encoded) + fragmentBytes - 1) / fragmentBytes
-	packets := make([]byte, 0, len(encoded)+count*(PacketBytes-fragmentBytes))
-	plaintext := make([]byte, fragmentHeaderBytes, fragmentHeaderBytes+min(len(encoded), fragmentBytes))
+	packets = slices.Grow(packets, len(encoded)+count*(PacketBytes-fragmentBytes))
+	plaintext := buffer[:fragmentHeaderBytes]
 	rand.Read(plaintext[:serialBytes])
-	plaintext[serialBytes+1] = byte(count)
+	plaintext[serialBytes], plaintext[serialBytes+1] = 0, byte(count)
 	aead, header := key.NewAEAD(), appendHeader(make([]byte, 0, headerBytes), typeReply, id)
 	for fragment := range slices.Chunk(encoded, fragmentBytes) {
 		packets = aead.Seal(append(packets, header...), nil, append(plaintext, fragment...), header)

@@ -31,13 +31,13 @@ func newReply(messageBytes int) *Reply {
 }
 
 func sealReply(t require.TestingT, reply *Reply) [][]byte {
-	packets, err := SealReply(&testGrant.Keys.Reply, &testID, reply)
+	packets, err := SealReply(nil, &testGrant.Keys.Reply, &testID, reply)
 	require.NoError(t, err)
 	return slices.Collect(slices.Chunk(packets, PacketBytes))
 }
 
 func openRequest(packet []byte, key *Key) (*Request, error) {
-	sealed, err := ParseRequest(packet)
+	sealed, err := ParseRequest(bytes.Clone(packet))
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func TestRequestNeedsExactlyOneKindAndMustFit(t *testing.T) {
 	}
 	_, err := SealRequest(&testGrant, &testID, &Request{Transfer: &single.TransferRequest{Transaction: make([]byte, PacketBytes-200)}})
 	require.ErrorIs(t, err, ErrTooLarge)
-	_, err = SealReply(&testGrant.Keys.Reply, &testID, newReply(MaxReplyBytes))
+	_, err = SealReply(nil, &testGrant.Keys.Reply, &testID, newReply(MaxReplyBytes))
 	require.ErrorIs(t, err, ErrTooLarge)
 }
 
@@ -115,7 +115,7 @@ func TestAssemblerAcceptsOnlyItsOwnExchangeAndDirection(t *testing.T) {
 	}
 	reflected, err := SealRequest(&testGrant, &testID, requests[0])
 	require.NoError(t, err)
-	other, err := SealReply(&testGrant.Keys.Reply, &ExchangeID{9}, newReply(10))
+	other, err := SealReply(nil, &testGrant.Keys.Reply, &ExchangeID{9}, newReply(10))
 	require.NoError(t, err)
 	for _, foreign := range [][]byte{reflected, other, FormatRejection(&ExchangeID{9})} {
 		_, err = assembler.AddPacket(foreign)

@@ -6,9 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
-	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"time"
 
@@ -20,17 +18,9 @@ const tokenPeriod = datagram.MaxSilence
 
 // path is where the replies of an exchange go.
 type path struct {
-	socket *net.UDPConn
+	socket *socket
 	remote netip.AddrPort
 	local  netip.Addr // The address that the client has used, which a NAT expects as the source. It is zero if it is unknown.
-}
-
-// sendPackets sends the result of datagram.SealReply. A failure equals a loss.
-func (p path) sendPackets(packets []byte) {
-	control := formatLocalAddress(p.local)
-	for packet := range slices.Chunk(packets, datagram.PacketBytes) {
-		_, _, _ = p.socket.WriteMsgUDPAddrPort(packet, control, p.remote)
-	}
 }
 
 // tokenSigner computes address tokens, so that the validation of an address needs no state.

@@ -74,16 +74,16 @@ func (e *exchange) acceptRequest(now time.Time, from path, request *datagram.Req
 	e.receivedAt.Store(now.UnixNano())
 }
 
-// handleRepeat returns the estimated CPU time that request causes. A finished exchange handles no request.
-func (e *exchange) handleRepeat(now time.Time, from path, request *datagram.Request) (cost time.Duration, isHandled bool) {
+// handleRepeat reports false if the exchange has finished.
+func (e *exchange) handleRepeat(now time.Time, from path, request *datagram.Request) (isHandled bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.isFinished {
-		return 0, false
+		return false
 	}
 	if request.Counter <= e.counter {
 		e.server.invalidCount.Inc()
-		return readCost, true
+		return true
 	}
 	e.server.repeatedCount.Inc()
 	e.acceptRequest(now, from, request)
@@ -97,7 +97,7 @@ func (e *exchange) handleRepeat(now time.Time, from path, request *datagram.Requ
 	default:
 		e.sendReply(datagram.Reply{Stage: datagram.StageDebited, Messages: e.debit})
 	}
-	return repeatCost, true
+	return true
 }
 
 // start requires the mutex. It sends nothing if a result is due soon.
@@ -240,7 +240,7 @@ func (e *exchange) sendResult() {
 			reply.Messages = append(reply.Messages, codec.Encode(&single.Message{Resumption: &single.Resumption{Chain: chain}}))
 		}
 	}
-	reply.Messages = append(reply.Messages, codec.Encode(message))
+	reply.Messages = append(reply.Messages, codec.Append(make([]byte, 0, len(message.Receipt)+messageOverheadBytes), message))
 	if e.closeRequest(); credit != nil && e.startTask(func(ctx context.Context) { e.sendCredit(credit.FetchMessage(ctx)) }) == nil {
 		reply.Stage, e.debit = datagram.StageDebited, reply.Messages
 	}
@@ -287,6 +287,11 @@ func (e *exchange) sendRefusal(cause error) {
 	e.finish()
 }
 
+// packetBuffer holds the datagrams of a usual reply.
+type packetBuffer [4 * datagram.PacketBytes]byte
+
+var packetBuffers = sync.Pool{New: func() any { return new(packetBuffer) }}
+
 // sendReply replaces a reply that exceeds allowedBytes by a request for the token. It requires the mutex.
 func (e *exchange) sendReply(reply datagram.Reply) {
 	if e.isFinished {
@@ -300,12 +305,14 @@ func (e *exchange) sendReply(reply datagram.Reply) {
 		isLarge := 2*(len(reply.Messages[len(reply.Messages)-1])+replyOverheadBytes) > e.allowedBytes
 		reply.NeedsToken = reply.Stage == datagram.StageWaiting || reply.Stage == datagram.StageDebited && isLarge
 	}
-	packets, err := datagram.SealReply(&e.replyKey, &e.id, &reply)
+	buffer := packetBuffers.Get().(*packetBuffer)
+	defer packetBuffers.Put(buffer)
+	packets, err := datagram.SealReply(buffer[:0], &e.replyKey, &e.id, &reply)
 	if errors.Is(err, datagram.ErrTooLarge) {
 		packets = datagram.FormatRejection(&e.id) // The client then uses HTTPS.
 	} else if !e.isValidated && len(packets) > e.allowedBytes {
 		reply.Stage, reply.NeedsToken, reply.Messages, reply.Notice = datagram.StageWaiting, true, nil, nil
-		packets, _ = datagram.SealReply(&e.replyKey, &e.id, &reply) // It has one fragment.
+		packets, _ = datagram.SealReply(buffer[:0], &e.replyKey, &e.id, &reply) // It has one fragment.
 	}
 	if e.isValidated || len(packets) <= e.allowedBytes {
 		e.allowedBytes -= min(len(packets), e.allowedBytes)
@@ -313,8 +320,8 @@ func (e *exchange) sendReply(reply datagram.Reply) {
 	}
 }
 
-// replyOverheadBytes estimates what a reply adds to its message.
-const replyOverheadBytes = 512
+// Estimates of what a reply adds to its message, and of what that adds to its receipt.
+const replyOverheadBytes, messageOverheadBytes = 512, 16
 
 // revoke ends the exchange because another source needs its memory. A transaction stays in the pool.
 func (e *exchange) revoke() {

@@ -18,8 +18,8 @@ type replayFilter struct {
 	slots [replaySlotCount]atomic.Uint64
 }
 
-// recordPacket reports whether the filter already had packet, which must be an authentic request.
-func (f *replayFilter) recordPacket(packet []byte) (isReplay bool) {
-	hash := maphash.Bytes(f.seed, packet[len(packet)-tagBytes:])
+// recordTag reports whether the filter already had tag, which must be that of an authentic request.
+func (f *replayFilter) recordTag(tag [tagBytes]byte) (isReplay bool) {
+	hash := maphash.Comparable(f.seed, tag)
 	return f.slots[hash%replaySlotCount].Swap(hash) == hash
 }

@@ -1,12 +1,12 @@
 // Package datagramserver serves the package datagram. An exchange that waits is an entry of a table, without a goroutine or a socket.
 //
-// A reader per socket authenticates requests and starts their submission.Request. It reads only as fast as the process completes
-// work, so the kernel drops an overload at the least cost. When a commit has an outcome for an exchange, a worker pushes the reply.
+// A reader per core authenticates requests, and starts their submission.Request as fast as the process completes work. It refuses
+// the excess with a delay. When a commit has an outcome for an exchange, a worker pushes the reply.
 package datagramserver
 
 import (
 	"context"
-	"errors"
+	"crypto/tls"
 	"hash/maphash"
 	"net"
 	"net/http"
@@ -28,15 +28,9 @@ import (
 )
 
 const (
-	// Estimates of the CPU time of reading a datagram, of a repeated request, and of a new one with its reply.
-	readCost, repeatCost, exchangeCost = 3 * time.Microsecond, 15 * time.Microsecond, 60 * time.Microsecond
-	// admittedCost is the work that a reader does between two admissions.
-	admittedCost = 500 * time.Microsecond
 	// maxRejectionsPerSecond bounds the responses to strangers. A client without one uses HTTPS after its timeout.
 	maxRejectionsPerSecond = 2000
-	// maxBlockGap exceeds the time between the blocks of a shard that has transfers.
-	maxBlockGap         = 200 * time.Millisecond
-	maintenanceInterval = 5 * time.Second
+	maintenanceInterval    = 5 * time.Second
 )
 
 // Shard is what the server needs to know about a stall.
@@ -71,7 +65,8 @@ type Config struct {
 // Server serves the datagrams of one address.
 type Server struct {
 	config       Config
-	sockets      []*net.UDPConn
+	sockets      []*socket
+	address      *net.UDPAddr
 	port         uint16 // Of datagram.Grant.
 	tokens       *tokenSigner
 	replays      *replayFilter
@@ -82,42 +77,46 @@ type Server struct {
 	tasks        sync.WaitGroup
 	backlogCount atomic.Int64 // The exchanges at the end of the newest stall.
 
-	newCount, repeatedCount, invalidCount, droppedCount prometheus.Counter
+	newCount, repeatedCount, invalidCount, refusedCount, droppedCount prometheus.Counter
 }
 
 // Listen returns a server for the UDP address. The caller must run it.
 func Listen(ctx context.Context, address string, config Config) (*Server, error) {
-	sockets, err := listenSockets(ctx, address)
+	sockets, local, err := listenSockets(ctx, address)
 	if err != nil {
 		return nil, err
 	}
 	factory := promauto.With(config.Registerer)
 	counts := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "nalora_gateway_datagrams_total",
-		Help: "Received datagrams: new requests, repeated ones, invalid or replayed ones, and those beyond their origin's share.",
+		Help: "Received datagrams: new requests, repeated ones, invalid or replayed ones, and the excess, which is refused or dropped.",
 	}, []string{"kind"})
 	s := &Server{
-		config: config, sockets: sockets, tokens: newTokenSigner(), table: newTable(config.TableBytes), queue: newReadyQueue(),
+		config: config, sockets: sockets, address: local,
+		tokens: newTokenSigner(), table: newTable(config.TableBytes), queue: newReadyQueue(),
 		rejections: rate.NewLimiter(maxRejectionsPerSecond, maxRejectionsPerSecond), replays: &replayFilter{seed: maphash.MakeSeed()},
 		newCount: counts.WithLabelValues("new"), repeatedCount: counts.WithLabelValues("repeated"),
-		invalidCount: counts.WithLabelValues("invalid"), droppedCount: counts.WithLabelValues("dropped"),
+		invalidCount: counts.WithLabelValues("invalid"), refusedCount: counts.WithLabelValues("refused"),
+		droppedCount: counts.WithLabelValues("dropped"),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "nalora_gateway_waiting_datagrams", Help: "Datagram requests that wait for a result."},
 		func() float64 { return float64(s.table.countExchanges()) })
 	if config.AnnouncesPort {
-		s.port = s.GetAddress().AddrPort().Port()
+		s.port = local.AddrPort().Port()
 	}
 	return s, nil
 }
 
 // GetAddress returns the address of the sockets.
-func (s *Server) GetAddress() *net.UDPAddr { return s.sockets[0].LocalAddr().(*net.UDPAddr) }
+func (s *Server) GetAddress() *net.UDPAddr { return s.address }
 
 // Run serves until ctx ends, and closes the sockets.
 func (s *Server) Run(ctx context.Context) {
 	s.ctx = ctx
-	for index, socket := range s.sockets {
-		s.tasks.Go(func() { s.readRequests(index, socket) })
+	readerCount := min(s.config.CoreCount, len(s.sockets))
+	for index := range readerCount {
+		sockets := s.sockets[index*len(s.sockets)/readerCount : (index+1)*len(s.sockets)/readerCount]
+		s.tasks.Go((&reader{server: s, index: index, sockets: sockets, buffers: newReceiveBuffers(), backlog: newBacklog()}).run)
 	}
 	for range s.config.CoreCount {
 		s.tasks.Go(s.runWorker)
@@ -135,22 +134,24 @@ func (s *Server) Run(ctx context.Context) {
 			}
 		}
 	}
-	closeSockets(s.sockets)
 	s.queue.close()
 	s.tasks.Wait()
+	s.table.expireExchanges(time.Now().Add(2 * datagram.MaxSilence)) // A revoked exchange could otherwise still send.
+	closeSockets(s.sockets)
 }
 
-func closeSockets(sockets []*net.UDPConn) {
+func closeSockets(sockets []*socket) {
 	for _, socket := range sockets {
-		_ = socket.Close() // It holds no data.
+		socket.close()
 	}
 }
 
 // GrantTickets gives a datagram.Grant to each POST that asks for one. The limiter must have admitted the request.
 func (s *Server) GrantTickets(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		// A cache could give the response to a GET to another client.
-		if request.Method != http.MethodPost || request.Header.Get(datagram.GrantHeader) == "" {
+		// A cache could give the response to a GET to another client. RFC 8915 requires TLS 1.3.
+		isOldTLS := request.TLS != nil && request.TLS.Version < tls.VersionTLS13
+		if request.Method != http.MethodPost || request.Header.Get(datagram.GrantHeader) == "" || isOldTLS {
 			next.ServeHTTP(writer, request)
 			return
 		}
@@ -168,67 +169,4 @@ func (s *Server) issueGrant(session ticket.Session) datagram.Grant {
 	grant := s.config.Keyring.IssueGrant(time.Now(), session)
 	grant.Port = s.port
 	return grant
-}
-
-func (s *Server) readRequests(socketIndex int, socket *net.UDPConn) {
-	packet, control := make([]byte, datagram.PacketBytes+1), make([]byte, maxControlBytes)
-	var unadmittedCost time.Duration
-	for {
-		count, controlCount, _, remote, err := socket.ReadMsgUDPAddrPort(packet, control)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if unadmittedCost += readCost; err == nil { // Windows reports an oversize datagram and an unreachable client as errors.
-			unadmittedCost += s.handlePacket(packet[:count], path{socket, remote, parseLocalAddress(control[:controlCount])})
-		}
-		if unadmittedCost >= admittedCost {
-			s.config.Limiter.AdmitDatagrams(s.ctx, socketIndex, unadmittedCost)
-			unadmittedCost = 0
-		}
-	}
-}
-
-// handlePacket returns the estimated CPU time that packet causes.
-func (s *Server) handlePacket(packet []byte, from path) time.Duration {
-	sealed, err := datagram.ParseRequest(packet)
-	if err != nil {
-		s.invalidCount.Inc()
-		return 0
-	}
-	now := time.Now()
-	keys, session, err := s.config.Keyring.OpenTicket(now, sealed.Ticket)
-	var request *datagram.Request
-	if err == nil {
-		request, err = sealed.Open(&keys.Request)
-	}
-	if err != nil {
-		if s.invalidCount.Inc(); !s.rejections.AllowN(now, 1) {
-			return readCost
-		}
-		from.sendPackets(datagram.FormatRejection(&sealed.ID))
-		return repeatCost
-	}
-	if s.replays.recordPacket(packet) {
-		s.invalidCount.Inc()
-		return readCost
-	}
-	client := s.config.Limiter.FindDatagramClient(session.Origin)
-	// A shard that makes no blocks has no results with which a mobile network could pay.
-	if view := s.config.Follower.GetView(); view != nil && now.Sub(view.ArrivedAt) < maxBlockGap && !client.TryChargeDatagram() {
-		s.droppedCount.Inc()
-		return readCost
-	}
-	candidate := &exchange{server: s, key: computeExchangeKey(&sealed.ID, &keys), id: sealed.ID, replyKey: keys.Reply, session: session}
-	candidate.mutex.Lock()
-	defer candidate.mutex.Unlock()
-	// The answer to an exchange's last reply, such as an echoed token, can arrive before that exchange has left the table.
-	for existing := s.table.findOrAdd(now, candidate); existing != nil; existing = s.table.findOrAdd(now, candidate) {
-		if cost, isHandled := existing.handleRepeat(now, from, request); isHandled {
-			return cost
-		}
-	}
-	s.newCount.Inc()
-	candidate.acceptRequest(now, from, request)
-	candidate.start(client, request)
-	return exchangeCost
 }

@@ -43,6 +43,12 @@ func (t *table) countExchanges() int {
 	return len(t.exchanges)
 }
 
+func (t *table) find(key exchangeKey) *exchange {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.exchanges[key]
+}
+
 // findOrAdd returns the exchange with the key of candidate, or else adds candidate and returns nil.
 func (t *table) findOrAdd(now time.Time, candidate *exchange) *exchange {
 	t.mutex.Lock()

@@ -12,6 +12,8 @@ import (
 const (
 	// minNoticeDelay is the time after a stall's first block in which a gateway without a backlog delivers a waiting result.
 	minNoticeDelay = time.Second
+	// exchangeCost estimates the CPU time of pushing a result.
+	exchangeCost = 60 * time.Microsecond
 	// catchUpInterval is how often a gateway that has no view yet checks for one.
 	catchUpInterval = 100 * time.Millisecond
 )

@@ -3,34 +3,36 @@ package httplimit
 import (
 	"context"
 	"net/netip"
-	"time"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/internal/httpserver/fairshare"
 )
 
-// The kernel drops datagrams without regard to their sender, so they cannot wait in a fair queue. Instead a client's results pay for them.
+// A client's results pay for the refusals of its datagrams, which cost more than dropping them.
 const (
-	freeDatagramRate   = 200 // Per second.
-	datagramsPerResult = 8
-	maxDatagramDebt    = 4096
+	freeRefusalRate   = 200 // Per second.
+	refusalsPerResult = 64
+	maxRefusalDebt    = 4096
 )
 
-// TryChargeDatagram counts an authentic datagram, and reports false if it must be dropped.
-func (c *Client) TryChargeDatagram() bool {
+// TryChargeRefusal counts the refusal of a datagram, and reports false if that must be dropped instead.
+func (c *Client) TryChargeRefusal() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.updateResults(0); c.datagramDebt >= maxDatagramDebt {
+	if c.updateResults(0); c.refusalDebt >= maxRefusalDebt {
 		return false
 	}
-	c.datagramDebt++
+	c.refusalDebt++
 	return true
 }
 
-// AdmitDatagrams waits until the reader of the socket at socketIndex may continue after work of the estimated CPU time cost, or until
-// ctx ends. Datagrams have a queue of their own that takes turns with that of HTTP, so neither transport can starve the other.
-func (l *Limiter) AdmitDatagrams(ctx context.Context, socketIndex int, cost time.Duration) {
-	_ = l.datagrams.admitWork(ctx, fairshare.Source{Index: uint16(socketIndex)}, cost)
+// SelectDatagramSource returns the source in whose turn the client's next datagram is served.
+func (c *Client) SelectDatagramSource() fairshare.Source { return c.selectSource(resourceDatagram) }
+
+// WaitForIdleProcessor gives the reader of datagrams at readerIndex its next turn, unless ctx ends first. Readers have a queue of their
+// own that takes turns with that of HTTP, so neither transport can starve the other.
+func (l *Limiter) WaitForIdleProcessor(ctx context.Context, readerIndex int) {
+	_ = l.datagrams.admitWork(ctx, fairshare.Source{Index: uint16(readerIndex)}, admissionQuantum)
 }
 
 // FindDatagramClient returns the client that pays for the requests whose tickets stem from origin.

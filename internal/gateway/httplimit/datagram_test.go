@@ -8,19 +8,19 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestResultsAndTimePayForDatagrams(t *testing.T) {
+func TestResultsAndTimePayForRefusals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var client Client
 		countAdmitted := func() (count int) {
-			for client.TryChargeDatagram() {
+			for client.TryChargeRefusal() {
 				count++
 			}
 			return count
 		}
-		require.Equal(t, maxDatagramDebt, countAdmitted())
+		require.Equal(t, maxRefusalDebt, countAdmitted())
 		time.Sleep(time.Second)
-		require.Equal(t, freeDatagramRate, countAdmitted())
-		CreditResults(WithClient(t.Context(), &client), 100)
-		require.Equal(t, 100*datagramsPerResult, countAdmitted())
+		require.Equal(t, freeRefusalRate, countAdmitted())
+		CreditResults(WithClient(t.Context(), &client), 10)
+		require.Equal(t, 10*refusalsPerResult, countAdmitted())
 	})
 }

@@ -75,8 +75,10 @@ func ProveReferences(block *BlockReferences) *api.ProvenReceipts {
 		proven.ReceiptPositions[index] = uint32(len(proof.Receipts) - 1)
 	}
 	proof.Proof = protocol.ProveLeaves(block.TreeSize, proof.Indexes, block.ReadNode)
-	const headerBytesEstimate, receiptBytesEstimate = 4096, 176
-	buffer := make([]byte, 0, headerBytesEstimate+receiptBytesEstimate*count+len(protocol.Hash{})*len(proof.Proof))
+	const headerBytesEstimate, receiptBytesEstimate = 768, 176
+	headerBytes := headerBytesEstimate + len(protocol.Signature{})*len(block.Header.Certified.Certificate.Signatures) +
+		len(protocol.Hash{})*len(block.Header.Proof)
+	buffer := make([]byte, 0, headerBytes+receiptBytesEstimate*count+len(protocol.Hash{})*len(proof.Proof))
 	proven.ReceiptProof = codec.Append(buffer, &proof)
 	clear(proof.Receipts) // Their references would keep the block's body in memory.
 	*receiptBuffer = proof.Receipts[:0]

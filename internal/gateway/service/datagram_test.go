@@ -133,6 +133,14 @@ func (p *phone) requireReceipt(stage datagram.Stage) protocol.Receipt {
 	return p.f.verifyReceipts(messages[len(messages)-1].Receipt)[0]
 }
 
+// skipReplies reads count replies of one datagram each, of any exchange.
+func (p *phone) skipReplies(count int) {
+	for range count {
+		_, err := p.socket.Read(make([]byte, datagram.PacketBytes))
+		require.NoError(p.f.t, err)
+	}
+}
+
 // requireWaiting repeats the request, and returns the gateway's confirmation.
 func (p *phone) requireWaiting() *datagram.Reply {
 	p.sendRequest()
@@ -314,7 +322,7 @@ func TestOneOriginCannotFillTheTable(t *testing.T) {
 }
 
 func TestWaitingExchangesNeedNoGoroutineAndAboutTheirCharge(t *testing.T) {
-	const count, sampleCount = 1000, 5
+	const count, sampleCount, groupCount = 1000, 5, 50
 	for _, charge := range []uint64{datagramserver.TransferBytes, datagramserver.CreditBytes, datagramserver.WatchBytes} {
 		f := serveDatagrams(newFixtureWithVerifiers(t, 0).catchUp(), 64<<20) // A running signature check holds megabytes.
 		p := f.newPhone(datagram.Request{})
@@ -331,7 +339,9 @@ func TestWaitingExchangesNeedNoGoroutineAndAboutTheirCharge(t *testing.T) {
 			}
 			rand.Read(p.id[:])
 			p.request.Counter, p.grant = 1, f.issueGrant(fmt.Sprint("192.0.2.", index%8))
-			p.requireWaiting()
+			if p.sendRequest(); (index+1)%groupCount == 0 {
+				p.skipReplies(groupCount)
+			}
 			if (index+1)%count == 0 {
 				f.runOnLoop(func(time.Time) {})
 				after := measureLiveBytes()

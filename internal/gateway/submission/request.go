@@ -224,11 +224,11 @@ func (r *Request) addReceipts(ctx context.Context, outcomes []subscription.Outco
 	return nil
 }
 
-// addReferences proves the references of block, and sends the responses whenever they reach maxMessageBytes.
+// addReferences proves the references of block, and sends the responses whenever they fill a message.
 func (r *Request) addReferences(ctx context.Context, block lookup.BlockReferences) error {
 	for group := range slices.Chunk(block.References, r.getMaxProofElements()) {
 		block.References = group
-		if r.addResult(ctx, lookup.ProveReferences(&block)); r.resultBytes < maxMessageBytes {
+		if r.addResult(ctx, lookup.ProveReferences(&block)); r.resultBytes < maxMessageBytes && len(r.results) < ExaminedPerMessage {
 			continue
 		}
 		if err := r.flushResponses(ctx); err != nil {

@@ -45,7 +45,7 @@ func (f *fixture) awaitRequest() sentRequest {
 }
 
 func (f *fixture) sealReply(reply datagram.Reply) [][]byte {
-	packets, err := datagram.SealReply(&f.grant.Keys.Reply, &f.id, &reply)
+	packets, err := datagram.SealReply(nil, &f.grant.Keys.Reply, &f.id, &reply)
 	require.NoError(f.t, err)
 	return slices.Collect(slices.Chunk(packets, datagram.PacketBytes))
 }

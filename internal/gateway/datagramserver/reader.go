@@ -1,0 +1,164 @@
+package datagramserver
+
+import (
+	"math"
+	"time"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/api/datagram"
+	"github.com/nalora/nalora/api/single"
+	"github.com/nalora/nalora/internal/sdk/failover"
+	"github.com/nalora/nalora/protocol/codec"
+)
+
+const (
+	// readInterval is the time between two reads. The requests of one interval share a wake-up, a signature check, a batch and a block.
+	// Reads happen at its multiples in Unix time, so those of a shard's other gateways share that block too. See journal/datagrams.md.
+	readInterval = 20 * time.Millisecond
+	// busyReadInterval replaces it while one socket gets more than receiveCount/2 datagrams per readInterval.
+	busyReadInterval = 2 * time.Millisecond
+	// receiveCount is the number of datagrams that one turn reads from a socket.
+	receiveCount = 64
+	// turnStarts is the number of requests that one idle processor admits. Their work is twice what it admits of HTTP.
+	turnStarts = 64
+	// A refused client is asked to wait one second for each request that is refused per started one, within these bounds.
+	minRetryDelay, maxRetryDelay = 500 * time.Millisecond, 10 * time.Second
+)
+
+// reader polls some of the sockets, and starts their requests as fast as the process completes them.
+type reader struct {
+	server  *Server
+	index   int
+	sockets []*socket
+	buffers *receiveBuffers
+	backlog *backlog
+
+	// The counts of datagrams per socket, of started requests and of refused ones. The first decays in readInterval, the others in 1 s.
+	receivedCount, startedCount, refusedCount float64
+	countedAt                                 time.Time
+}
+
+func (r *reader) run() {
+	for s := r.server; s.ctx.Err() == nil; {
+		hasUnread := r.receiveRequests(time.Now())
+		if hasUnread || r.backlog.countArrivals() > 0 {
+			s.config.Limiter.WaitForIdleProcessor(s.ctx, r.index)
+			r.startRequests()
+		}
+		if !hasUnread && r.backlog.countArrivals() == 0 {
+			interval := readInterval
+			if r.receivedCount > receiveCount/2 {
+				interval = busyReadInterval
+			}
+			failover.Sleep(s.ctx, interval-time.Duration(time.Now().UnixNano())%interval)
+		}
+	}
+}
+
+// receiveRequests moves the authentic requests to the backlog, and refuses its excess.
+func (r *reader) receiveRequests(now time.Time) (hasUnread bool) {
+	maxCount := 0
+	for _, socket := range r.sockets {
+		maxCount = max(maxCount, socket.receivePackets(r.buffers, func(packet []byte, from path) {
+			if opened := r.server.openPacket(now, packet, from); opened != nil {
+				r.backlog.addArrival(now, opened.client.SelectDatagramSource(), opened)
+			}
+		}))
+	}
+	elapsed := now.Sub(r.countedAt)
+	decay := math.Exp(-elapsed.Seconds())
+	r.receivedCount = r.receivedCount*math.Exp(-float64(elapsed)/float64(readInterval)) + float64(maxCount)
+	r.startedCount, r.refusedCount, r.countedAt = r.startedCount*decay, r.refusedCount*decay, now
+	var refusal []byte
+	for excess := r.backlog.takeExcess(now); excess != nil; excess = r.backlog.takeExcess(now) {
+		if !excess.client.TryChargeRefusal() {
+			r.server.droppedCount.Inc()
+			continue
+		}
+		if refusal == nil {
+			refusal = r.encodeRefusal()
+		}
+		r.refusedCount++
+		r.server.refuseArrival(now, excess, refusal)
+	}
+	return maxCount == receiveCount
+}
+
+func (r *reader) encodeRefusal() []byte {
+	delay := min(max(time.Duration(r.refusedCount/(r.startedCount+1)*float64(time.Second)), minRetryDelay), maxRetryDelay)
+	return codec.Encode(&single.Message{Refusal: &single.Refusal{
+		CodeNumber: uint64(api.RefusalCode_REFUSAL_CODE_OVERLOADED), Text: "the gateway has no CPU time left for this address",
+		RetryAfterMillis: uint64(delay.Milliseconds()),
+	}})
+}
+
+// startRequests handles up to turnStarts new requests. A repeated one counts as a quarter.
+func (r *reader) startRequests() {
+	now := time.Now()
+	for remaining := float64(turnStarts); remaining > 0 && r.backlog.countArrivals() > 0; {
+		if r.server.startArrival(now, r.backlog.takeNext()) {
+			remaining--
+			r.startedCount++
+		} else {
+			remaining -= 0.25
+		}
+	}
+}
+
+// openPacket returns nil unless packet is an authentic request that is no replay. It overwrites packet.
+func (s *Server) openPacket(now time.Time, packet []byte, from path) *arrival {
+	sealed, err := datagram.ParseRequest(packet)
+	if err != nil {
+		s.invalidCount.Inc()
+		return nil
+	}
+	tag := [tagBytes]byte(packet[len(packet)-tagBytes:])
+	keys, session, err := s.config.Keyring.OpenTicket(now, sealed.Ticket)
+	var request *datagram.Request
+	if err == nil {
+		request, err = sealed.Open(&keys.Request)
+	}
+	if err != nil && s.rejections.AllowN(now, 1) {
+		from.sendPackets(datagram.FormatRejection(&sealed.ID))
+	}
+	if err != nil || s.replays.recordTag(tag) {
+		s.invalidCount.Inc()
+		return nil
+	}
+	client := s.config.Limiter.FindDatagramClient(session.Origin)
+	return &arrival{Request: request, id: sealed.ID, keys: keys, session: session, client: client, from: from}
+}
+
+func (s *Server) newExchange(first *arrival) *exchange {
+	return &exchange{
+		server: s, key: computeExchangeKey(&first.id, &first.keys), id: first.id, replyKey: first.keys.Reply, session: first.session,
+	}
+}
+
+// startArrival reports whether next has started an exchange, instead of repeating the request of one.
+func (s *Server) startArrival(now time.Time, next *arrival) (isNew bool) {
+	candidate := s.newExchange(next)
+	candidate.mutex.Lock()
+	defer candidate.mutex.Unlock()
+	// The answer to an exchange's last reply, such as an echoed token, can arrive before that exchange has left the table.
+	for existing := s.table.findOrAdd(now, candidate); existing != nil; existing = s.table.findOrAdd(now, candidate) {
+		if existing.handleRepeat(now, next.from, next.Request) {
+			return false
+		}
+	}
+	s.newCount.Inc()
+	candidate.acceptRequest(now, next.from, next.Request)
+	candidate.start(next.client, next.Request)
+	return true
+}
+
+// refuseArrival sends the encoded single.Message refusal. A repeated request gets its usual reply instead, which costs no more.
+func (s *Server) refuseArrival(now time.Time, excess *arrival, refusal []byte) {
+	refused := s.newExchange(excess)
+	if existing := s.table.find(refused.key); existing != nil && existing.handleRepeat(now, excess.from, excess.Request) {
+		return
+	}
+	s.refusedCount.Inc()
+	refused.acceptRequest(now, excess.from, excess.Request)
+	refused.sendReply(datagram.Reply{Stage: datagram.StageFinal, Messages: [][]byte{refusal}})
+}
