@@ -13,7 +13,7 @@ import (
 const (
 	// maxWait is the time after which a request is refused instead of started. The refusal arrives before its client repeats it.
 	maxWait = 150 * time.Millisecond
-	// maxDeferredWait replaces it for a request that has been refused before. Such retries therefore cannot make a first attempt wait longer.
+	// maxDeferredWait replaces it for a request that has been refused before. Such retries thus delay a first attempt no longer.
 	maxDeferredWait = 50 * time.Millisecond
 	// maxBacklogCount bounds the requests of one backlog, at about 800 bytes each.
 	maxBacklogCount = 8192

@@ -1,21 +1,20 @@
 package datagramserver
 
 import (
+	"cmp"
 	"math"
 	"time"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/api/datagram"
 	"github.com/nalora/nalora/api/single"
+	"github.com/nalora/nalora/internal/gateway/submission"
 	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
 const (
-	// readInterval is the time between two reads. The requests of one interval share a wake-up, a signature check, a batch and a block.
-	// Reads happen at its multiples in Unix time, so those of a shard's other gateways share that block too. See journal/datagrams.md.
-	readInterval = 20 * time.Millisecond
-	// busyReadInterval replaces it while one socket gets more than receiveCount/2 datagrams per readInterval.
+	// busyReadInterval bounds the time between two reads while a socket gets over receiveCount/2 datagrams per submission.CadenceInterval.
 	busyReadInterval = 2 * time.Millisecond
 	// receiveCount is the number of datagrams that one turn reads from a socket.
 	receiveCount = 64
@@ -30,27 +29,31 @@ type reader struct {
 	server  *Server
 	index   int
 	sockets []*socket
+	poller  *poller
 	buffers *receiveBuffers
 	backlog *backlog
 
-	// The counts of datagrams per socket, of started requests and of refused ones. The first decays in readInterval, the others in 1 s.
+	// The counts of datagrams per socket, of started requests and of refused ones. The first decays in
+	// submission.CadenceInterval, and the others in one second.
 	receivedCount, startedCount, refusedCount float64
 	countedAt                                 time.Time
 }
 
 func (r *reader) run() {
 	for s := r.server; s.ctx.Err() == nil; {
-		hasUnread := r.receiveRequests(time.Now())
+		hasUnread, requestCount := r.receiveRequests(time.Now()), 0
 		if hasUnread || r.backlog.countArrivals() > 0 {
 			s.config.Limiter.WaitForIdleProcessor(s.ctx, r.index)
-			r.startRequests()
+			requestCount = r.startRequests()
 		}
-		if !hasUnread && r.backlog.countArrivals() == 0 {
-			interval := readInterval
-			if r.receivedCount > receiveCount/2 {
-				interval = busyReadInterval
-			}
-			failover.Sleep(s.ctx, interval-time.Duration(time.Now().UnixNano())%interval)
+		switch delay := s.config.Submissions.Cadence.RecordRequests(time.Now(), requestCount); {
+		case hasUnread || r.backlog.countArrivals() > 0:
+		case r.receivedCount > receiveCount/2:
+			failover.Sleep(s.ctx, min(cmp.Or(delay, busyReadInterval), busyReadInterval))
+		case delay > 0:
+			failover.Sleep(s.ctx, delay)
+		case r.poller.waitForPacket(r.sockets) != nil:
+			failover.Sleep(s.ctx, busyReadInterval)
 		}
 	}
 }
@@ -67,7 +70,7 @@ func (r *reader) receiveRequests(now time.Time) (hasUnread bool) {
 	}
 	elapsed := now.Sub(r.countedAt)
 	decay := math.Exp(-elapsed.Seconds())
-	r.receivedCount = r.receivedCount*math.Exp(-float64(elapsed)/float64(readInterval)) + float64(maxCount)
+	r.receivedCount = r.receivedCount*math.Exp(-float64(elapsed)/float64(submission.CadenceInterval)) + float64(maxCount)
 	r.startedCount, r.refusedCount, r.countedAt = r.startedCount*decay, r.refusedCount*decay, now
 	var refusal []byte
 	for excess := r.backlog.takeExcess(now); excess != nil; excess = r.backlog.takeExcess(now) {
@@ -93,9 +96,9 @@ func (r *reader) encodeRefusal() []byte {
 }
 
 // startRequests handles up to turnStarts new requests. A repeated one counts as a quarter.
-func (r *reader) startRequests() {
+func (r *reader) startRequests() (handledCount int) {
 	now := time.Now()
-	for remaining := float64(turnStarts); remaining > 0 && r.backlog.countArrivals() > 0; {
+	for remaining := float64(turnStarts); remaining > 0 && r.backlog.countArrivals() > 0; handledCount++ {
 		if r.server.startArrival(now, r.backlog.takeNext()) {
 			remaining--
 			r.startedCount++
@@ -103,6 +106,7 @@ func (r *reader) startRequests() {
 			remaining -= 0.25
 		}
 	}
+	return handledCount
 }
 
 // openPacket returns nil unless packet is an authentic request that is no replay. It overwrites packet.

@@ -66,6 +66,7 @@ type Config struct {
 type Server struct {
 	config       Config
 	sockets      []*socket
+	readers      []*reader
 	address      *net.UDPAddr
 	port         uint16 // Of datagram.Grant.
 	tokens       *tokenSigner
@@ -101,6 +102,16 @@ func Listen(ctx context.Context, address string, config Config) (*Server, error)
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "nalora_gateway_waiting_datagrams", Help: "Datagram requests that wait for a result."},
 		func() float64 { return float64(s.table.countExchanges()) })
+	readerCount := min(config.CoreCount, len(sockets))
+	for index := range readerCount {
+		added := &reader{server: s, index: index, buffers: newReceiveBuffers(), backlog: newBacklog()}
+		if added.poller, err = newPoller(); err != nil {
+			s.closePollers()
+			closeSockets(sockets)
+			return nil, err
+		}
+		added.sockets, s.readers = sockets[index*len(sockets)/readerCount:(index+1)*len(sockets)/readerCount], append(s.readers, added)
+	}
 	if config.AnnouncesPort {
 		s.port = local.AddrPort().Port()
 	}
@@ -113,10 +124,8 @@ func (s *Server) GetAddress() *net.UDPAddr { return s.address }
 // Run serves until ctx ends, and closes the sockets.
 func (s *Server) Run(ctx context.Context) {
 	s.ctx = ctx
-	readerCount := min(s.config.CoreCount, len(s.sockets))
-	for index := range readerCount {
-		sockets := s.sockets[index*len(s.sockets)/readerCount : (index+1)*len(s.sockets)/readerCount]
-		s.tasks.Go((&reader{server: s, index: index, sockets: sockets, buffers: newReceiveBuffers(), backlog: newBacklog()}).run)
+	for _, reader := range s.readers {
+		s.tasks.Go(reader.run)
 	}
 	for range s.config.CoreCount {
 		s.tasks.Go(s.runWorker)
@@ -134,10 +143,17 @@ func (s *Server) Run(ctx context.Context) {
 			}
 		}
 	}
+	s.closePollers()
 	s.queue.close()
 	s.tasks.Wait()
 	s.table.expireExchanges(time.Now().Add(2 * datagram.MaxSilence)) // A revoked exchange could otherwise still send.
 	closeSockets(s.sockets)
+}
+
+func (s *Server) closePollers() {
+	for _, reader := range s.readers {
+		_ = reader.poller.Close() // It holds no data.
+	}
 }
 
 func closeSockets(sockets []*socket) {

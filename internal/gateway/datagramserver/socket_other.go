@@ -50,3 +50,12 @@ func (p path) sendPackets(packets []byte) {
 		_, _ = p.socket.WriteToUDPAddrPort(packet, p.remote)
 	}
 }
+
+// poller waits for nothing, so a reader polls its socket.
+type poller struct{}
+
+func newPoller() (*poller, error) { return &poller{}, nil }
+
+func (*poller) Close() error { return nil }
+
+func (*poller) waitForPacket([]*socket) error { return errors.ErrUnsupported }

@@ -90,6 +90,7 @@ func writeSingleRefusal(writer http.ResponseWriter, refusal *api.Refusal) {
 // serveTransfer flushes only a stall report and a cross-shard debit, so any other response leaves in one write.
 func (s *Service) serveTransfer(ctx context.Context, writer http.ResponseWriter, request *single.TransferRequest, wait *singleWait) error {
 	var result *single.Message
+	time.Sleep(s.submissions.Cadence.RecordRequests(time.Now(), 1))
 	waiting, err := s.submissions.Submit(ctx, [][]byte{request.Transaction}, submission.Options{
 		SendMessage: s.submissions.SplitMessages(func(message *single.Message) error { result = message; return nil }),
 	})

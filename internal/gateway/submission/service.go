@@ -35,6 +35,8 @@ type Config struct {
 
 // Service starts requests. It is safe for concurrent use.
 type Service struct {
+	Cadence Cadence // Of all transports.
+
 	config                 Config
 	results, cachedResults prometheus.Counter
 }
