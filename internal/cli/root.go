@@ -33,7 +33,8 @@ func NewRootCommand() *cobra.Command {
 	addHelpSection(root, "Commands for accounts:", newWalletCommand(), newPayCommand(), newOrderCommand(),
 		newStatementCommand(), newProofCommand(), newProxyCommand(), newStatusCommand())
 	addHelpSection(root, "Commands for operators:",
-		newGenesisCommand(), NewNodeCommand(), NewGatewayCommand(), newValidatorCommand(), newUnionCommand(), newAuditCommand())
+		newGenesisCommand(), NewNodeCommand(), NewGatewayCommand(), newValidatorCommand(), newUnionCommand(), newAuditCommand(),
+		newRestoreCommand())
 	return root
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/config/configfile"
+	"github.com/nalora/nalora/internal/node/restore"
 	"github.com/nalora/nalora/internal/storage/atomicfile"
 	"github.com/nalora/nalora/internal/storage/coldstore"
 	"github.com/nalora/nalora/internal/storage/objectstore"
@@ -104,11 +105,14 @@ func (n *Node) openArchive(ctx context.Context) (err error) {
 // createArchiver sets n.archiver and exports its metrics. receipts is nil on a validator.
 func (n *Node) createArchiver(receipts coldstore.ReceiptSource) {
 	delay := time.Duration(n.getStagger() * float64(gatewayUploadDelay))
+	exporter := restore.NewExporter(n.observed, n.Loop)
 	if receipts == nil {
+		exporter = nil // A validator needs its core for votes.
 		delay = time.Duration((1 + n.getStagger()) * float64(validatorUploadDelay))
 	}
 	n.archiver = n.Archive.NewArchiver(coldstore.ArchiverConfig{
 		Chain: n.observed, Receipts: receipts, NodeKey: n.Key.PublicKey(), UploadDelay: delay, StandbyDelay: standbyDelay,
+		ExportSnapshot:  exporter,
 		WindowBytes:     n.Budget.GetUsage().BudgetBytes / windowsPerBudget,
 		IsBudgetReached: func() bool { return n.Budget.GetUsage().IsReached() },
 		SegmentSpan:     time.Duration(n.Config.Testing.ArchiveSegmentMillis) * time.Millisecond,

@@ -73,6 +73,16 @@ type Node struct {
 // Open loads the genesis and the node key, locks the node's directories and binds its peer and admin
 // addresses. The caller must call Close.
 func Open(ctx context.Context, settings *config.Node) (*Node, error) {
+	n := newNode(settings)
+	if err := n.runSteps(ctx, n.loadIdentity, n.lockDirectories, n.openBudget, n.openArchive, n.openTransport, n.startAdminServer); err != nil {
+		return nil, err
+	}
+	n.Logger.Info("node opened", "network", n.Genesis.ComputeNetworkID(), "node_key", n.Key.PublicKey(),
+		"listen", n.Network.GetAddress(), "admin_listen", n.adminAddress)
+	return n, nil
+}
+
+func newNode(settings *config.Node) *Node {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // Documented never to fail.
 	metrics := prometheus.NewRegistry()
@@ -86,16 +96,17 @@ func Open(ctx context.Context, settings *config.Node) (*Node, error) {
 	n.Loop = eventloop.New(n.Logger, n.Metrics)
 	n.ComputeWorkers = configureRuntime()
 	n.Compute = n.Loop.NewWorkerPool(n.ComputeWorkers)
-	for _, step := range []func(context.Context) error{
-		n.loadIdentity, n.lockDirectories, n.openBudget, n.openArchive, n.openTransport, n.startAdminServer,
-	} {
+	return n
+}
+
+// runSteps closes the node after a failure.
+func (n *Node) runSteps(ctx context.Context, steps ...func(context.Context) error) error {
+	for _, step := range steps {
 		if err := step(ctx); err != nil {
-			return nil, errors.Join(err, n.Close())
+			return errors.Join(err, n.Close())
 		}
 	}
-	n.Logger.Info("node opened", "network", n.Genesis.ComputeNetworkID(), "node_key", n.Key.PublicKey(),
-		"listen", n.Network.GetAddress(), "admin_listen", n.adminAddress)
-	return n, nil
+	return nil
 }
 
 func (n *Node) loadIdentity(context.Context) (err error) {

@@ -197,11 +197,15 @@ func (c *Chain) expireSnapshots(now time.Time) {
 	c.advanceSpill(now)
 }
 
-func (c *Chain) encodeParts(snapshot *servedSnapshot, spilled *spill, request PartRequest) (parts PartList, err error) {
-	layout := snapshotLayout{
-		height: request.Height, finalEpoch: snapshot.Version.Committee.Document.Epoch,
-		chunkCount: uint64(snapshot.state.CountChunks()), channels: snapshot.Version.Channels,
+func (s *servedSnapshot) getLayout() snapshotLayout {
+	return snapshotLayout{
+		height: s.Tip.Header.Height, finalEpoch: s.Version.Committee.Document.Epoch,
+		chunkCount: uint64(s.state.CountChunks()), channels: s.Version.Channels,
 	}
+}
+
+func (c *Chain) encodeParts(snapshot *servedSnapshot, spilled *spill, request PartRequest) (parts PartList, err error) {
+	layout := snapshot.getLayout()
 	var byteCount uint64
 	for id, isFound := request.PartID, true; isFound && byteCount < request.MinBytes; id, isFound = layout.findNextPart(id) {
 		part, err := c.encodePart(snapshot, spilled, id)

@@ -33,6 +33,7 @@ type ReceiptSource interface {
 type Source interface {
 	blockstore.Reader
 	IsHistoryComplete() bool
+	EstimateSnapshotBytes() uint64
 	LoadGenesisState() (*checkpoint.SecondState, error)
 	ReadArchiveStart(kind string) (height uint64)
 	SaveArchiveStart(kind string, height uint64) error
@@ -43,6 +44,8 @@ type ArchiverConfig struct {
 	Chain    Source
 	Receipts ReceiptSource // Nil on a validator.
 	NodeKey  protocol.PublicKey
+	// ExportSnapshot, unless nil, makes the node upload snapshots while it is the one that uploads the blocks.
+	ExportSnapshot SnapshotExporter
 	// WindowBytes is the size of the newest blocks, which are released only while IsBudgetReached, if set, holds. A gateway without
 	// room adds no blocks, so its window would never move.
 	WindowBytes     uint64
@@ -65,6 +68,7 @@ type Archiver struct {
 
 	independence  independenceState
 	recomputation recomputation
+	snapshots     snapshotWriter
 	releaseMutex  sync.Mutex
 	repairedCount atomic.Uint64
 }
@@ -106,15 +110,18 @@ func (a *Archiver) buildBlocks(heights segment) ([][]byte, error) {
 		}
 		blocks = append(blocks, block)
 	}
-	return buildBlockFrames(blocks), nil
+	return a.buildProvedFrames(blocks)
 }
 
 func (a *Archiver) verifyBlocks(heights segment, source *object) error {
 	headers, err := readHeaders(a.config.Chain, heights, source)
+	if err == nil {
+		err = verifyBlocks(headers, source)
+	}
 	if err != nil {
 		return err
 	}
-	return verifyBlocks(headers, source)
+	return verifyProofs(a.config.Chain, heights, source)
 }
 
 func (a *Archiver) buildReceipts(heights segment) ([][]byte, error) {
@@ -171,6 +178,9 @@ func (a *Archiver) Run(ctx context.Context) {
 			}
 		})
 	}
+	if a.config.ExportSnapshot != nil {
+		tasks.Go(func() { a.writeSnapshots(ctx) })
+	}
 	if a.config.Receipts != nil {
 		tasks.Go(func() { a.serveDigestRequests(ctx) })
 		a.writeSummaries(ctx)
@@ -201,8 +211,10 @@ func (a *Archiver) GetStatus() Status {
 			status.Err = cmp.Or(status.Err, *err)
 		}
 	}
-	if err := a.independence.lastErr.Load(); err != nil {
-		status.Err = cmp.Or(status.Err, *err)
+	for _, err := range [...]*error{a.independence.lastErr.Load(), a.snapshots.lastErr.Load()} {
+		if err != nil {
+			status.Err = cmp.Or(status.Err, *err)
+		}
 	}
 	return status
 }

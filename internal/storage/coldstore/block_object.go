@@ -12,7 +12,7 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// An object of blocks has a headerList, a prefixList for each framePrefixes blocks, and then the packs of its transferOrder.
+// An object of blocks has a provedHeaders, a prefixList for each framePrefixes blocks, and then the packs of its transferOrder.
 const (
 	headersFrame     = 0
 	firstPrefixFrame = 1
@@ -110,8 +110,8 @@ func (l *prefixList) toggleVoteHashes() {
 	}
 }
 
-// buildBlockFrames takes the blocks of a segment.
-func buildBlockFrames(blocks []*protocol.Block) [][]byte {
+// buildBlockFrames takes the blocks of a segment, and their result of blockstore.Reader.ProveRange.
+func buildBlockFrames(blocks []*protocol.Block, proofs ...protocol.HeaderProof) [][]byte {
 	headers, prefixes := make(headerList, len(blocks)), make(prefixList, len(blocks))
 	for offset, block := range blocks {
 		if headers[offset] = block.Header; offset > 0 {
@@ -126,7 +126,7 @@ func buildBlockFrames(blocks []*protocol.Block) [][]byte {
 		prefix.counts = append(prefix.counts, uint64(len(block.Body.Transactions)))
 	}
 	prefixes.toggleVoteHashes()
-	frames := [][]byte{headersFrame: codec.Encode(&headers)}
+	frames := [][]byte{headersFrame: codec.Encode(&provedHeaders{headers, proofs})}
 	for list := range slices.Chunk(prefixes, framePrefixes) {
 		frames = append(frames, codec.Encode(&list))
 	}
@@ -134,10 +134,16 @@ func buildBlockFrames(blocks []*protocol.Block) [][]byte {
 }
 
 // decodeHeaders returns the headers of source, which are linked by their hashes but not verified.
-func decodeHeaders(heights segment, source *object) (headers headerList, _ error) {
-	if err := source.decodeFrame(headersFrame, &headers); err != nil {
-		return nil, err
+func decodeHeaders(heights segment, source *object) (headerList, error) {
+	proved, err := decodeProvedHeaders(heights, source)
+	return proved.headers, err
+}
+
+func decodeProvedHeaders(heights segment, source *object) (proved provedHeaders, _ error) {
+	if err := source.decodeFrame(headersFrame, &proved); err != nil {
+		return provedHeaders{}, err
 	}
+	headers := proved.headers
 	isExpected := uint64(len(headers)) == heights.End-heights.Begin
 	for index := range headers {
 		if isExpected = isExpected && headers[index].Height == heights.Begin+uint64(index); index > 0 {
@@ -145,9 +151,9 @@ func decodeHeaders(heights segment, source *object) (headers headerList, _ error
 		}
 	}
 	if !isExpected {
-		return nil, fmt.Errorf("%w: its headers are not those of the heights %d to %d", errInvalid, heights.Begin, heights.End-1)
+		return provedHeaders{}, fmt.Errorf("%w: its headers are not those of the heights %d to %d", errInvalid, heights.Begin, heights.End-1)
 	}
-	return headers, nil
+	return proved, nil
 }
 
 // readHeaders returns the headers of source, verified against the header hashes of trusted.

@@ -28,8 +28,12 @@ type claim struct {
 	copies    copySet
 }
 
+func (c *catalog) formatDirectory(height uint64) string {
+	return fmt.Sprintf("%s%012x/", c.prefix, height>>directoryShift)
+}
+
 func (c *catalog) formatName(named claim) string {
-	directory := fmt.Sprintf("%s%012x/", c.prefix, named.Begin>>directoryShift)
+	directory := c.formatDirectory(named.Begin)
 	if !named.hasBranch {
 		return directory + fmt.Sprintf(segmentNameFormat, named.Begin, named.End)
 	}

@@ -36,7 +36,7 @@ func (a *Archiver) newBlockWriter() *series {
 		if err != nil {
 			return nil, err
 		}
-		return buildBlockFrames(blocks), nil
+		return a.buildProvedFrames(blocks)
 	}, a.verifyBlocks)
 }
 

@@ -101,6 +101,9 @@ func (s *series) runStep(now time.Time) (hasProgressed bool, err error) {
 	err = cmp.Or(uploadErr, releaseErr, listErr, verifyErr)
 	if isUploaded { // With more copies than required, an upload can succeed although one fails.
 		s.uploadErr = uploadErr
+		if s.catalog == s.archive.blocks {
+			s.snapshots.isUploader.Store(!s.isStandby)
+		}
 	}
 	s.lastErr.Store(new(errors.Join(cmp.Or(err, s.updateCoverage(now), s.uploadErr, s.getScrubError()), recomputeErr)))
 	return isChecked || isUploaded || isReleased || isCompleted || isVerified || isRecomputed, err

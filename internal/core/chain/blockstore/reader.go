@@ -20,6 +20,7 @@ type Reader interface {
 	CheckHeaderHash(header *protocol.Header) error
 	ProveHeader(height uint64, under *protocol.CertifiedHeader) (protocol.HeaderProof, error)
 	ProveHistory(height, treeSize uint64) (protocol.Proof, error)
+	ProveRange(first, last *protocol.Header) ([]protocol.HeaderProof, error)
 
 	ReadEpochChange(epoch uint64) (*protocol.EpochChange, error)
 	ReadCommittee(epoch uint64) (*protocol.Committee, error)
