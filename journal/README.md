@@ -73,6 +73,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [What version 2 costs per transfer](version-2-cost.md)
 - [Chain storage: flat files instead of Pebble](chain-storage.md)
 - [The archive and the disk budget](archive.md)
+- [Surviving the loss of a region](lost-region.md)
 - [Memory of a large state, and the cost of a checkpoint](state-memory.md)
 - [Reading idle accounts from the checkpoint](paged-state.md)
 - [Peer links: no heartbeats, instances in place of deduplication](peer-links.md)

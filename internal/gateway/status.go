@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -11,6 +12,7 @@ import (
 	"github.com/nalora/nalora/internal/gateway/gatewaylist"
 	"github.com/nalora/nalora/internal/node"
 	"github.com/nalora/nalora/internal/storage/store"
+	"github.com/nalora/nalora/protocol"
 )
 
 const metricPrefix = "nalora_gateway_"
@@ -20,6 +22,7 @@ type adminStatus struct {
 	Role              string       `json:"role"`
 	IsCaughtUp        bool         `json:"is_caught_up"`
 	Height            uint64       `json:"height"`
+	Checkpoint        string       `json:"checkpoint"` // The height and hash of the tip, for nalora restore.
 	Epoch             uint64       `json:"epoch"`
 	BlockTime         time.Time    `json:"block_time"`
 	IsHistoryComplete bool         `json:"is_history_complete"`
@@ -46,7 +49,8 @@ func newRole(loop *component, certificates *certificateStore, lists *gatewaylist
 			header := &loop.data.chain.GetCommitted().Header
 			return adminStatus{
 				Role: "gateway", IsCaughtUp: loop.follower.GetView() != nil, Height: header.Height, Epoch: header.Epoch,
-				BlockTime: header.Time.Time(), IsHistoryComplete: loop.data.receipts.FindUnavailableHeight() > header.Height,
+				Checkpoint: fmt.Sprintf("%d:%s", header.Height, protocol.HashValue(header)),
+				BlockTime:  header.Time.Time(), IsHistoryComplete: loop.data.receipts.FindUnavailableHeight() > header.Height,
 				PoolTransactions: loop.follower.GetPoolStats().Size, Storage: loop.data.getHealth(), Summary: *summary,
 			}
 		},

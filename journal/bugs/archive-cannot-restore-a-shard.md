@@ -6,8 +6,6 @@
 
 **Cause.** The archive holds no certificates, and a node verifies it against its own header hashes, which an empty node lacks.
 
-**Open.** The certified header in `signer/blocks/` could prove the archived blocks, and executing them would give the state. But the certificates of the closing blocks exist only in `data/`. Wallets, other shards and
-new nodes need them to pass each epoch, and their keys are erased. A fix therefore needs the epoch records in the archive, which is a new kind of object, and an import for empty nodes. It was not attempted, for lack of time.
-The guides now say that one `data/` of each shard must survive.
+**Fix.** Each segment has the certificates that close an epoch and its last one, a gateway uploads snapshots, and `nalora restore` reads both. [The design](../lost-region.md) has the options.
 
-**Test.** `TestKnownIssueArchiveCannotRestoreAShard`.
+**Test.** `TestArchiveRestoresANode`.
