@@ -74,7 +74,8 @@ type Node struct {
 // addresses. The caller must call Close.
 func Open(ctx context.Context, settings *config.Node) (*Node, error) {
 	n := newNode(settings)
-	if err := n.runSteps(ctx, n.loadIdentity, n.lockDirectories, n.openBudget, n.openArchive, n.openTransport, n.startAdminServer); err != nil {
+	err := n.runSteps(ctx, n.loadIdentity, n.lockDirectories, n.openBudget, n.openArchive, n.openTransport, n.startAdminServer)
+	if err != nil {
 		return nil, err
 	}
 	n.Logger.Info("node opened", "network", n.Genesis.ComputeNetworkID(), "node_key", n.Key.PublicKey(),

@@ -39,7 +39,9 @@ func RestoreFromArchive(ctx context.Context, settings *config.Node, checkpoint *
 	var tasks sync.WaitGroup
 	tasks.Go(func() { n.Budget.Run(ctx, restored.EstimateUnwrittenBytes) })
 	tasks.Go(func() { n.Loop.Run(ctx, chainComponent{restored}) })
-	result, err := restore.Run(ctx, restore.Config{Chain: restored, Loop: n.Loop, Archive: n.Archive, Logger: n.Logger, Checkpoint: checkpoint})
+	result, err := restore.Run(ctx, restore.Config{
+		Chain: restored, Loop: n.Loop, Archive: n.Archive, Logger: n.Logger, Checkpoint: checkpoint,
+	})
 	cancel()
 	tasks.Wait()
 	return result, errors.Join(err, restored.Close())

@@ -38,15 +38,16 @@ func (r *restorer) replayBlocks() error {
 	for {
 		next, err := r.findContinuation(imported)
 		if errors.Is(err, coldstore.ErrNotListed) {
-			if hasHole, listErr := r.recovery.HasNameAbove(imported.Height); hasHole || listErr != nil {
-				return errors.Join(err, listErr)
+			if hasHole, listErr := r.recovery.HasNameAbove(imported.Height); !hasHole {
+				err = listErr
 			}
-		} else if err != nil {
+		}
+		if err != nil {
 			return err
 		}
 		if next == nil {
 			if imported.Height > r.getHeight() {
-				r.addWarning("the blocks up to height %d are final, but only a peer or another shard has their certificate", imported.Height)
+				r.addWarning("the blocks up to height %d are final, but only a peer has their certificate", imported.Height)
 			}
 			return nil
 		}
@@ -100,11 +101,15 @@ func (r *restorer) findContinuation(parent *protocol.Header) (selected *continua
 			continue
 		}
 		commonCount := min(len(child.blocks), len(selected.blocks))
-		switch isSameBranch := child.blocks[commonCount-1].Header == selected.blocks[commonCount-1].Header; {
-		case isSameBranch && len(child.blocks) < len(selected.blocks), !isSameBranch && ceremony.IsRestartBetween(selected.getView(), child.getView()):
+		switch {
+		case child.blocks[commonCount-1].Header == selected.blocks[commonCount-1].Header:
+			if len(child.blocks) < len(selected.blocks) {
+				selected = child
+			}
+		case ceremony.IsRestartBetween(selected.getView(), child.getView()):
 			selected = child
-		case !isSameBranch && !ceremony.IsRestartBetween(child.getView(), selected.getView()):
-			return nil, fmt.Errorf("the archive holds two certified histories after height %d; see 'A fork' in the recovery guide", parent.Height)
+		case !ceremony.IsRestartBetween(child.getView(), selected.getView()):
+			return nil, fmt.Errorf("the archive holds two certified histories after height %d, so the shard has forked", parent.Height)
 		}
 	}
 	return selected, nil

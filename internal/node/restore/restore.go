@@ -55,7 +55,8 @@ type restorer struct {
 // Run advances config.Chain to the newest block that the archive certifies, and syncs it.
 func Run(ctx context.Context, config Config) (*Result, error) {
 	r := &restorer{Config: config, ctx: ctx, recovery: config.Archive.NewRecovery(), result: Result{Warnings: []string{}}}
-	for _, step := range []func() error{r.recordArchiveStart, r.installSnapshot, r.restoreHashes, r.replayBlocks, r.Chain.Sync, r.checkTip} {
+	steps := []func() error{r.recordArchiveStart, r.installSnapshot, r.restoreHashes, r.replayBlocks, r.Chain.Sync, r.checkTip}
+	for _, step := range steps {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("the data directory is at height %d: %w", r.getHeight(), err)
 		}
@@ -64,7 +65,8 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		r.addWarning("a copy of the archive may hold later blocks: %v", err)
 	}
 	tip := r.Chain.GetCommitted()
-	r.result.Epoch, r.result.Height, r.result.Hash, r.result.BlockTime = tip.Header.Epoch, tip.Header.Height, tip.Hash, tip.Header.Time.Time()
+	r.result.Epoch, r.result.Height, r.result.Hash = tip.Header.Epoch, tip.Header.Height, tip.Hash
+	r.result.BlockTime = tip.Header.Time.Time()
 	return &r.result, nil
 }
 
@@ -98,14 +100,14 @@ func (r *restorer) installSnapshot() error {
 		}
 		for attempt := range snapshot.CountCopies() {
 			r.Logger.Info("downloading a snapshot", "height", snapshot.Height)
-			if err := r.downloadSnapshot(&snapshot, attempt); err == nil {
+			err := r.downloadSnapshot(&snapshot, attempt)
+			if err == nil {
 				r.result.SnapshotHeight = r.getHeight()
 				return r.Chain.Sync()
 			} else if r.ctx.Err() != nil {
 				return err
-			} else {
-				r.addWarning("a copy of the snapshot at height %d was skipped: %v", snapshot.Height, err)
 			}
+			r.addWarning("a copy of the snapshot at height %d was skipped: %v", snapshot.Height, err)
 		}
 	}
 	return nil

@@ -232,8 +232,9 @@ func (f *fixture) archiveBranch(amount, firstView uint64, segmentCount int) {
 	f.appendBlocks(3)
 	source.AdvanceToTip()
 	for offset := range uint64(3) {
+		transfer := f.reference.SignTransfer(f.reference.GetAccount(1), f.reference.GetAccount(2).Address, amount)
 		block := f.reference.AppendBlockAt(f.reference.State.Head().Header.Time.Add(time.Second), protocol.Body{
-			Transactions: []*protocol.Transaction{f.reference.SignTransfer(f.reference.GetAccount(1), f.reference.GetAccount(2).Address, amount)},
+			Transactions: []*protocol.Transaction{transfer},
 		}).Block
 		vote := f.reference.CertifyTip().Certificate.Vote
 		vote.View, vote.ParentView = firstView+offset, firstView+offset-1

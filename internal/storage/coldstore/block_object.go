@@ -151,7 +151,7 @@ func decodeProvedHeaders(heights segment, source *object) (proved provedHeaders,
 		}
 	}
 	if !isExpected {
-		return provedHeaders{}, fmt.Errorf("%w: its headers are not those of the heights %d to %d", errInvalid, heights.Begin, heights.End-1)
+		return proved, fmt.Errorf("%w: its headers are not those of the heights %d to %d", errInvalid, heights.Begin, heights.End-1)
 	}
 	return proved, nil
 }

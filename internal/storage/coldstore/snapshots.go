@@ -96,7 +96,8 @@ func (a *Archive) listSnapshots() (snapshots []Snapshot, failures []error) {
 	names, failures := a.listNames(a.prefix+snapshotMarkersPrefix, "")
 	for name, copies := range names {
 		s := Snapshot{copies: copies}
-		_, err := fmt.Sscanf(path.Base(name), snapshotMarkerFormat, &s.Time, &s.Height, &s.branch, &s.writerID, &s.objectCount, &s.storedSize)
+		_, err := fmt.Sscanf(path.Base(name), snapshotMarkerFormat,
+			&s.Time, &s.Height, &s.branch, &s.writerID, &s.objectCount, &s.storedSize)
 		if err == nil && s.getMarkerName(a.prefix) == name {
 			snapshots = append(snapshots, s)
 		}
