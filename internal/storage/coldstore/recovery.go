@@ -250,11 +250,12 @@ func (r *Recovery) ReadSegments(height uint64, verify func(*Segment) error) (acc
 func (r *Recovery) startSegmentRead(claimed claim, copyIndex int) func() (*Segment, error) {
 	return r.segments.startRead(objectID{copyIndex, r.archive.blocks.formatName(claimed)}, func(source *object) (*Segment, error) {
 		proved, err := decodeProvedHeaders(claimed.segment, source)
-		if err != nil {
+		switch {
+		case err != nil:
 			return nil, err
-		} else if len(proved.proofs) == 0 {
+		case len(proved.proofs) == 0:
 			return nil, errors.New("it has no certificate, as before format version 5, so only a later snapshot can restore a node")
-		} else if newBranchID(protocol.HashValue(&proved.headers[len(proved.headers)-1])) != claimed.branch {
+		case newBranchID(protocol.HashValue(&proved.headers[len(proved.headers)-1])) != claimed.branch:
 			return nil, fmt.Errorf("%w: its last header is not that of its name", errInvalid)
 		}
 		if err = proved.checkProofs(); err == nil {
