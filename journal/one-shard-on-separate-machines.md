@@ -10,3 +10,32 @@ On one machine 25 validators share caches, a disk and a loopback device, so neit
 
 The smallest cluster that answers them runs `realistic-full.toml` with `load.party_shards=[0]`. It has a one-core machine for each of that shard's 25 validators, three four-core gateways, three eight-core load machines,
 and one eight-core machine for each other shard: 181 cores.
+
+## The first series: a0a0b05
+
+The machines were Zen 4, and each figure is **one run** of 20 s, in alternation with fc9d777. Rates in the headings are the whole network's, of which 14.6% remain. Under load the light shards' machines lost about 20% of their time to their
+hosts, and one up to 53%, which inflates every figure across shards. The load of a0a0b05 gives each firm its own client, and that of fc9d777 cannot. Times are in ms.
+
+| | Peak, 25,000/s | 500,000/s | 800,000/s | 1,000,000/s |
+| --- | --- | --- | --- | --- |
+| Settled per second; the limit is 551,000 | 3,616 | 71,377 | 79,554 | 73,905 |
+| fc9d777 | 3,600 | 69,470 | 74,945 | 82,878 |
+| Same shard, p50 / p99; the limit is 37 | 130 / 302 | 291 / 928 | Saturated | Saturated |
+| fc9d777 | 149 / 207 | 451 / 1,287 | | |
+| Across shards, p50 / p99; the limit is 181 | 389 / 1,097 | 680 / 2,054 | | |
+| fc9d777 | 463 / 1,328 | 855 / 1,723 | | |
+| **Same shard:** p50 / p90 / p99 / last | | | | |
+| Sent to proposed | 51 / 85 / 182 / 519 | 113 / 224 / 511 / 892 | | 8,537 / 15,277 / 18,340 / 22,247 |
+| Proposed to final | 54 / 77 / 93 / 105 | 87 / 166 / 245 / 278 | | 242 / 345 / 479 / 487 |
+| Final to verified | 21 / 32 / 53 / 472 | 82 / 162 / 293 / 576 | | 119 / 240 / 575 / 1,231 |
+| **A validator's machine,** %: computing / network / disk / outside / stolen / idle | 17 / 1 / 5 / 13 / 5 / 59 | 50 / 1 / 2 / 20 / 5 / 22 | | 47 / 1 / 2 / 21 / 8 / 21 |
+| Packets per second that it receives | 718 | 1,532 | | 1,850 |
+
+1. **At the peak the leader is nearly saturated by fixed costs.** It is 16% idle, and receives 3,400 packets a second, against 470 to 620 for a member that cannot lead. It makes 35 blocks a second, half as many as on one machine.
+2. **The gains on one machine do not show here: both builds saturate at 74,000 to 83,000/s.** At 1,000,000/s the shard makes 6.6 full blocks a second, and the members that keep up are 6 to 49% idle, because each round waits for the slowest member of its quorum.
+   Signatures take only about a tenth of such a machine, and its tunnel as much. Five members fell behind, among them the largest. They refused new batches, downloaded the blocks instead, and so received 24 to 31 MB/s instead of 14.
+   Garbage collection took over a tenth of the two that were profiled. **A member that trails thus gets more work, and does not return.**
+3. At 350,000/s, the loss of the validator with 20% left no gap above 543 ms in any shard, and every promise held.
+
+Every promise also held at the peak. At 500,000/s a late load process left 168 checks of `LIVENESS` undecided, and the saturated runs did not drain. The runs of fc9d777 under load had no time to read all final balances, which fails its check of `EXACTLY-ONCE`.
+The series cost 42 core-hours.
