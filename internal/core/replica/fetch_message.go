@@ -20,7 +20,8 @@ const (
 	FetchBatchReply
 	FetchBlockRequest
 	FetchBlockReply
-	FetchEntryRequest // The reply is an offer on peer.TopicRelay.
+	FetchEntryRequest  // The reply is an offer on peer.TopicRelay.
+	FetchEarlyProposal // Hash is the parent of the block that Payload will propose.
 )
 
 // FetchMessage is the payload of peer.TopicFetch.
@@ -28,6 +29,7 @@ type FetchMessage struct {
 	Kind     FetchKind
 	BatchIDs []protocol.Hash
 	Batch    []byte
+	Payload  []byte
 	Ranges   []relay.EntryRange
 	Hash     protocol.Hash
 	Height   uint64 // The requester's finalized height.
@@ -47,6 +49,9 @@ func (m *FetchMessage) Code(c *codec.Codec) {
 		c.Bytes(&m.Batch, mempool.MaxBatchBytes)
 	case FetchEntryRequest:
 		codec.List(c, &m.Ranges, protocol.MaxBlockSlices, (*relay.EntryRange).Code)
+	case FetchEarlyProposal:
+		m.Hash.Code(c)
+		c.Bytes(&m.Payload, maxEarlyPayloadBytes)
 	case FetchBlockRequest:
 		m.Hash.Code(c)
 		c.Varint(&m.Height)

@@ -235,6 +235,7 @@ func (p *process) openReplica() (*replica.Replica, error) {
 		ReadCreationTime: func(string) time.Time { return startTime.Add(h.disk.copiedAt) },
 		Network:          p, Compute: p, Random: random, Logger: logger,
 		MaxCatchUpBytes: s.plan.maxCatchUpBytes, Instances: p, RestartOrder: h.restartOrder, AbandonedBranch: h.abandonedBranch,
+		MinEarlyTransactions: s.plan.getMinEarlyTransactions(),
 	})
 }
 

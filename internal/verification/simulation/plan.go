@@ -87,6 +87,14 @@ func drawDuration(random *rand.Rand, shortest, longest time.Duration) time.Durat
 	return time.Duration(float64(shortest) * math.Pow(float64(longest)/float64(shortest), random.Float64()))
 }
 
+// getMinEarlyTransactions lets the small blocks of every third seed be announced early.
+func (p *plan) getMinEarlyTransactions() int {
+	if p.seed%3 == 0 {
+		return 1
+	}
+	return 0
+}
+
 // getIncrementBytes makes the few accounts of every fifth seed a large state, whose checkpoints get increments.
 func (p *plan) getIncrementBytes() uint64 {
 	if p.seed%5 == 2 {
