@@ -2134,14 +2134,16 @@ func (x *GetTariffResponse) GetCurrency() *Currency {
 // ChannelSummary is the readable form of a protocol.Channel. The backlog towards a peer is
 // outbox_size less the peer's inbox_size, and at most outbox_size less acknowledged.
 type ChannelSummary struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PeerShard     uint32                 `protobuf:"varint,1,opt,name=peer_shard,json=peerShard,proto3" json:"peer_shard,omitempty"`
-	OutboxSize    uint64                 `protobuf:"varint,2,opt,name=outbox_size,json=outboxSize,proto3" json:"outbox_size,omitempty"`
-	Acknowledged  uint64                 `protobuf:"varint,3,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
-	InboxSize     uint64                 `protobuf:"varint,4,opt,name=inbox_size,json=inboxSize,proto3" json:"inbox_size,omitempty"`
-	PeerEpoch     uint64                 `protobuf:"varint,5,opt,name=peer_epoch,json=peerEpoch,proto3" json:"peer_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	PeerShard    uint32                 `protobuf:"varint,1,opt,name=peer_shard,json=peerShard,proto3" json:"peer_shard,omitempty"`
+	OutboxSize   uint64                 `protobuf:"varint,2,opt,name=outbox_size,json=outboxSize,proto3" json:"outbox_size,omitempty"`
+	Acknowledged uint64                 `protobuf:"varint,3,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	InboxSize    uint64                 `protobuf:"varint,4,opt,name=inbox_size,json=inboxSize,proto3" json:"inbox_size,omitempty"`
+	PeerEpoch    uint64                 `protobuf:"varint,5,opt,name=peer_epoch,json=peerEpoch,proto3" json:"peer_epoch,omitempty"`
+	// The newest protocol version that both shards have certified, which the entries to the peer may use.
+	ProtocolVersion uint64 `protobuf:"varint,6,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChannelSummary) Reset() {
@@ -2205,6 +2207,13 @@ func (x *ChannelSummary) GetInboxSize() uint64 {
 func (x *ChannelSummary) GetPeerEpoch() uint64 {
 	if x != nil {
 		return x.PeerEpoch
+	}
+	return 0
+}
+
+func (x *ChannelSummary) GetProtocolVersion() uint64 {
+	if x != nil {
+		return x.ProtocolVersion
 	}
 	return 0
 }
@@ -2286,7 +2295,8 @@ type GetStatusResponse struct {
 	// Empty unless the request has include_members.
 	Members []*MemberStatus `protobuf:"bytes,20,rep,name=members,proto3" json:"members,omitempty"`
 	// Random, and constant until the gateway restarts. It shows whether two URLs lead to one gateway.
-	InstanceId    string `protobuf:"bytes,21,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	InstanceId    string         `protobuf:"bytes,21,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	Upgrade       *UpgradeStatus `protobuf:"bytes,22,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2468,6 +2478,111 @@ func (x *GetStatusResponse) GetInstanceId() string {
 	return ""
 }
 
+func (x *GetStatusResponse) GetUpgrade() *UpgradeStatus {
+	if x != nil {
+		return x.Upgrade
+	}
+	return nil
+}
+
+// UpgradeStatus is the shard's progress towards its next protocol version.
+type UpgradeStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// This gateway's release, and the newest protocol version that it supports.
+	Release          string `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	SupportedVersion uint64 `protobuf:"varint,2,opt,name=supported_version,json=supportedVersion,proto3" json:"supported_version,omitempty"`
+	ActiveVersion    uint64 `protobuf:"varint,3,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
+	// The version that the union has resolved, or else active_version.
+	TargetVersion uint64 `protobuf:"varint,4,opt,name=target_version,json=targetVersion,proto3" json:"target_version,omitempty"`
+	// The stake whose releases support a higher target_version, or without one, any version above active_version.
+	SupportingStake uint64 `protobuf:"varint,5,opt,name=supporting_stake,json=supportingStake,proto3" json:"supporting_stake,omitempty"`
+	// The stake that has announced a higher target_version on the ledger in this epoch.
+	AnnouncedStake uint64 `protobuf:"varint,6,opt,name=announced_stake,json=announcedStake,proto3" json:"announced_stake,omitempty"`
+	// "resolution", "members", "gateways", "announcements" or "boundary". Empty if no upgrade is under way.
+	WaitsFor      string `protobuf:"bytes,7,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpgradeStatus) Reset() {
+	*x = UpgradeStatus{}
+	mi := &file_nalora_v1_gateway_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeStatus) ProtoMessage() {}
+
+func (x *UpgradeStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_nalora_v1_gateway_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeStatus.ProtoReflect.Descriptor instead.
+func (*UpgradeStatus) Descriptor() ([]byte, []int) {
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *UpgradeStatus) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *UpgradeStatus) GetSupportedVersion() uint64 {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetActiveVersion() uint64 {
+	if x != nil {
+		return x.ActiveVersion
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetTargetVersion() uint64 {
+	if x != nil {
+		return x.TargetVersion
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetSupportingStake() uint64 {
+	if x != nil {
+		return x.SupportingStake
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetAnnouncedStake() uint64 {
+	if x != nil {
+		return x.AnnouncedStake
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetWaitsFor() string {
+	if x != nil {
+		return x.WaitsFor
+	}
+	return ""
+}
+
 // Condition is one fact that needs an operator's attention.
 type Condition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2482,7 +2597,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[34]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2494,7 +2609,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[34]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2507,7 +2622,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{34}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Condition) GetCode() string {
@@ -2560,7 +2675,7 @@ type MemberStatus struct {
 
 func (x *MemberStatus) Reset() {
 	*x = MemberStatus{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[35]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2687,7 @@ func (x *MemberStatus) String() string {
 func (*MemberStatus) ProtoMessage() {}
 
 func (x *MemberStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[35]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2700,7 @@ func (x *MemberStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberStatus.ProtoReflect.Descriptor instead.
 func (*MemberStatus) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{35}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *MemberStatus) GetNodeKey() string {
@@ -2661,7 +2776,7 @@ type WatchHeadersRequest struct {
 
 func (x *WatchHeadersRequest) Reset() {
 	*x = WatchHeadersRequest{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[36]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2673,7 +2788,7 @@ func (x *WatchHeadersRequest) String() string {
 func (*WatchHeadersRequest) ProtoMessage() {}
 
 func (x *WatchHeadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[36]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2686,7 +2801,7 @@ func (x *WatchHeadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchHeadersRequest.ProtoReflect.Descriptor instead.
 func (*WatchHeadersRequest) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{36}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WatchHeadersRequest) GetAfterHeight() uint64 {
@@ -2706,7 +2821,7 @@ type WatchHeadersResponse struct {
 
 func (x *WatchHeadersResponse) Reset() {
 	*x = WatchHeadersResponse{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[37]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2833,7 @@ func (x *WatchHeadersResponse) String() string {
 func (*WatchHeadersResponse) ProtoMessage() {}
 
 func (x *WatchHeadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[37]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2846,7 @@ func (x *WatchHeadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchHeadersResponse.ProtoReflect.Descriptor instead.
 func (*WatchHeadersResponse) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{37}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WatchHeadersResponse) GetHeaders() []*HeaderArrival {
@@ -2759,7 +2874,7 @@ type HeaderArrival struct {
 
 func (x *HeaderArrival) Reset() {
 	*x = HeaderArrival{}
-	mi := &file_nalora_v1_gateway_proto_msgTypes[38]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2771,7 +2886,7 @@ func (x *HeaderArrival) String() string {
 func (*HeaderArrival) ProtoMessage() {}
 
 func (x *HeaderArrival) ProtoReflect() protoreflect.Message {
-	mi := &file_nalora_v1_gateway_proto_msgTypes[38]
+	mi := &file_nalora_v1_gateway_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2784,7 +2899,7 @@ func (x *HeaderArrival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeaderArrival.ProtoReflect.Descriptor instead.
 func (*HeaderArrival) Descriptor() ([]byte, []int) {
-	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{38}
+	return file_nalora_v1_gateway_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HeaderArrival) GetCertifiedHeader() []byte {
@@ -2969,7 +3084,7 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\x11GetTariffResponse\x12!\n" +
 	"\ftariff_proof\x18\x01 \x01(\fR\vtariffProof\x12\x10\n" +
 	"\x03fee\x18\x02 \x01(\x04R\x03fee\x12/\n" +
-	"\bcurrency\x18\x03 \x01(\v2\x13.nalora.v1.CurrencyR\bcurrency\"\xb2\x01\n" +
+	"\bcurrency\x18\x03 \x01(\v2\x13.nalora.v1.CurrencyR\bcurrency\"\xdd\x01\n" +
 	"\x0eChannelSummary\x12\x1d\n" +
 	"\n" +
 	"peer_shard\x18\x01 \x01(\rR\tpeerShard\x12\x1f\n" +
@@ -2979,9 +3094,10 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\n" +
 	"inbox_size\x18\x04 \x01(\x04R\tinboxSize\x12\x1d\n" +
 	"\n" +
-	"peer_epoch\x18\x05 \x01(\x04R\tpeerEpoch\";\n" +
+	"peer_epoch\x18\x05 \x01(\x04R\tpeerEpoch\x12)\n" +
+	"\x10protocol_version\x18\x06 \x01(\x04R\x0fprotocolVersion\";\n" +
 	"\x10GetStatusRequest\x12'\n" +
-	"\x0finclude_members\x18\x01 \x01(\bR\x0eincludeMembers\"\xca\x06\n" +
+	"\x0finclude_members\x18\x01 \x01(\bR\x0eincludeMembers\"\xfe\x06\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"network_id\x18\x01 \x01(\tR\tnetworkId\x12!\n" +
@@ -3010,7 +3126,16 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"conditions\x121\n" +
 	"\amembers\x18\x14 \x03(\v2\x17.nalora.v1.MemberStatusR\amembers\x12\x1f\n" +
 	"\vinstance_id\x18\x15 \x01(\tR\n" +
-	"instanceId\"r\n" +
+	"instanceId\x122\n" +
+	"\aupgrade\x18\x16 \x01(\v2\x18.nalora.v1.UpgradeStatusR\aupgrade\"\x95\x02\n" +
+	"\rUpgradeStatus\x12\x18\n" +
+	"\arelease\x18\x01 \x01(\tR\arelease\x12+\n" +
+	"\x11supported_version\x18\x02 \x01(\x04R\x10supportedVersion\x12%\n" +
+	"\x0eactive_version\x18\x03 \x01(\x04R\ractiveVersion\x12%\n" +
+	"\x0etarget_version\x18\x04 \x01(\x04R\rtargetVersion\x12)\n" +
+	"\x10supporting_stake\x18\x05 \x01(\x04R\x0fsupportingStake\x12'\n" +
+	"\x0fannounced_stake\x18\x06 \x01(\x04R\x0eannouncedStake\x12\x1b\n" +
+	"\twaits_for\x18\a \x01(\tR\bwaitsFor\"r\n" +
 	"\tCondition\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1a\n" +
 	"\bseverity\x18\x02 \x01(\tR\bseverity\x12\x18\n" +
@@ -3103,7 +3228,7 @@ func file_nalora_v1_gateway_proto_rawDescGZIP() []byte {
 }
 
 var file_nalora_v1_gateway_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_nalora_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_nalora_v1_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_nalora_v1_gateway_proto_goTypes = []any{
 	(RefusalCode)(0),                 // 0: nalora.v1.RefusalCode
 	(*Refusal)(nil),                  // 1: nalora.v1.Refusal
@@ -3140,11 +3265,12 @@ var file_nalora_v1_gateway_proto_goTypes = []any{
 	(*ChannelSummary)(nil),           // 32: nalora.v1.ChannelSummary
 	(*GetStatusRequest)(nil),         // 33: nalora.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 34: nalora.v1.GetStatusResponse
-	(*Condition)(nil),                // 35: nalora.v1.Condition
-	(*MemberStatus)(nil),             // 36: nalora.v1.MemberStatus
-	(*WatchHeadersRequest)(nil),      // 37: nalora.v1.WatchHeadersRequest
-	(*WatchHeadersResponse)(nil),     // 38: nalora.v1.WatchHeadersResponse
-	(*HeaderArrival)(nil),            // 39: nalora.v1.HeaderArrival
+	(*UpgradeStatus)(nil),            // 35: nalora.v1.UpgradeStatus
+	(*Condition)(nil),                // 36: nalora.v1.Condition
+	(*MemberStatus)(nil),             // 37: nalora.v1.MemberStatus
+	(*WatchHeadersRequest)(nil),      // 38: nalora.v1.WatchHeadersRequest
+	(*WatchHeadersResponse)(nil),     // 39: nalora.v1.WatchHeadersResponse
+	(*HeaderArrival)(nil),            // 40: nalora.v1.HeaderArrival
 }
 var file_nalora_v1_gateway_proto_depIdxs = []int32{
 	0,  // 0: nalora.v1.Refusal.code:type_name -> nalora.v1.RefusalCode
@@ -3163,47 +3289,48 @@ var file_nalora_v1_gateway_proto_depIdxs = []int32{
 	3,  // 13: nalora.v1.GetStatusResponse.header:type_name -> nalora.v1.HeaderSummary
 	32, // 14: nalora.v1.GetStatusResponse.channels:type_name -> nalora.v1.ChannelSummary
 	29, // 15: nalora.v1.GetStatusResponse.currency:type_name -> nalora.v1.Currency
-	35, // 16: nalora.v1.GetStatusResponse.conditions:type_name -> nalora.v1.Condition
-	36, // 17: nalora.v1.GetStatusResponse.members:type_name -> nalora.v1.MemberStatus
-	35, // 18: nalora.v1.MemberStatus.conditions:type_name -> nalora.v1.Condition
-	39, // 19: nalora.v1.WatchHeadersResponse.headers:type_name -> nalora.v1.HeaderArrival
-	3,  // 20: nalora.v1.HeaderArrival.header:type_name -> nalora.v1.HeaderSummary
-	32, // 21: nalora.v1.HeaderArrival.channels:type_name -> nalora.v1.ChannelSummary
-	5,  // 22: nalora.v1.GatewayService.Submit:input_type -> nalora.v1.SubmitRequest
-	7,  // 23: nalora.v1.GatewayService.SubmitOne:input_type -> nalora.v1.SubmitOneRequest
-	10, // 24: nalora.v1.GatewayService.WatchCredits:input_type -> nalora.v1.WatchCreditsRequest
-	12, // 25: nalora.v1.GatewayService.Exchange:input_type -> nalora.v1.ExchangeRequest
-	13, // 26: nalora.v1.GatewayService.GetReceipt:input_type -> nalora.v1.GetReceiptRequest
-	15, // 27: nalora.v1.GatewayService.GetNonceReceipt:input_type -> nalora.v1.GetNonceReceiptRequest
-	17, // 28: nalora.v1.GatewayService.GetKeyReceipt:input_type -> nalora.v1.GetKeyReceiptRequest
-	19, // 29: nalora.v1.GatewayService.ListPaymentKeys:input_type -> nalora.v1.ListPaymentKeysRequest
-	23, // 30: nalora.v1.GatewayService.GetAccount:input_type -> nalora.v1.GetAccountRequest
-	21, // 31: nalora.v1.GatewayService.FindAccounts:input_type -> nalora.v1.FindAccountsRequest
-	25, // 32: nalora.v1.GatewayService.StreamEntries:input_type -> nalora.v1.StreamEntriesRequest
-	27, // 33: nalora.v1.GatewayService.GetPeerCommittee:input_type -> nalora.v1.GetPeerCommitteeRequest
-	30, // 34: nalora.v1.GatewayService.GetTariff:input_type -> nalora.v1.GetTariffRequest
-	33, // 35: nalora.v1.GatewayService.GetStatus:input_type -> nalora.v1.GetStatusRequest
-	37, // 36: nalora.v1.GatewayService.WatchHeaders:input_type -> nalora.v1.WatchHeadersRequest
-	6,  // 37: nalora.v1.GatewayService.Submit:output_type -> nalora.v1.SubmitResponse
-	8,  // 38: nalora.v1.GatewayService.SubmitOne:output_type -> nalora.v1.SubmitOneResponse
-	11, // 39: nalora.v1.GatewayService.WatchCredits:output_type -> nalora.v1.WatchCreditsResponse
-	6,  // 40: nalora.v1.GatewayService.Exchange:output_type -> nalora.v1.SubmitResponse
-	14, // 41: nalora.v1.GatewayService.GetReceipt:output_type -> nalora.v1.GetReceiptResponse
-	16, // 42: nalora.v1.GatewayService.GetNonceReceipt:output_type -> nalora.v1.GetNonceReceiptResponse
-	18, // 43: nalora.v1.GatewayService.GetKeyReceipt:output_type -> nalora.v1.GetKeyReceiptResponse
-	20, // 44: nalora.v1.GatewayService.ListPaymentKeys:output_type -> nalora.v1.ListPaymentKeysResponse
-	24, // 45: nalora.v1.GatewayService.GetAccount:output_type -> nalora.v1.GetAccountResponse
-	22, // 46: nalora.v1.GatewayService.FindAccounts:output_type -> nalora.v1.FindAccountsResponse
-	26, // 47: nalora.v1.GatewayService.StreamEntries:output_type -> nalora.v1.StreamEntriesResponse
-	28, // 48: nalora.v1.GatewayService.GetPeerCommittee:output_type -> nalora.v1.GetPeerCommitteeResponse
-	31, // 49: nalora.v1.GatewayService.GetTariff:output_type -> nalora.v1.GetTariffResponse
-	34, // 50: nalora.v1.GatewayService.GetStatus:output_type -> nalora.v1.GetStatusResponse
-	38, // 51: nalora.v1.GatewayService.WatchHeaders:output_type -> nalora.v1.WatchHeadersResponse
-	37, // [37:52] is the sub-list for method output_type
-	22, // [22:37] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	36, // 16: nalora.v1.GetStatusResponse.conditions:type_name -> nalora.v1.Condition
+	37, // 17: nalora.v1.GetStatusResponse.members:type_name -> nalora.v1.MemberStatus
+	35, // 18: nalora.v1.GetStatusResponse.upgrade:type_name -> nalora.v1.UpgradeStatus
+	36, // 19: nalora.v1.MemberStatus.conditions:type_name -> nalora.v1.Condition
+	40, // 20: nalora.v1.WatchHeadersResponse.headers:type_name -> nalora.v1.HeaderArrival
+	3,  // 21: nalora.v1.HeaderArrival.header:type_name -> nalora.v1.HeaderSummary
+	32, // 22: nalora.v1.HeaderArrival.channels:type_name -> nalora.v1.ChannelSummary
+	5,  // 23: nalora.v1.GatewayService.Submit:input_type -> nalora.v1.SubmitRequest
+	7,  // 24: nalora.v1.GatewayService.SubmitOne:input_type -> nalora.v1.SubmitOneRequest
+	10, // 25: nalora.v1.GatewayService.WatchCredits:input_type -> nalora.v1.WatchCreditsRequest
+	12, // 26: nalora.v1.GatewayService.Exchange:input_type -> nalora.v1.ExchangeRequest
+	13, // 27: nalora.v1.GatewayService.GetReceipt:input_type -> nalora.v1.GetReceiptRequest
+	15, // 28: nalora.v1.GatewayService.GetNonceReceipt:input_type -> nalora.v1.GetNonceReceiptRequest
+	17, // 29: nalora.v1.GatewayService.GetKeyReceipt:input_type -> nalora.v1.GetKeyReceiptRequest
+	19, // 30: nalora.v1.GatewayService.ListPaymentKeys:input_type -> nalora.v1.ListPaymentKeysRequest
+	23, // 31: nalora.v1.GatewayService.GetAccount:input_type -> nalora.v1.GetAccountRequest
+	21, // 32: nalora.v1.GatewayService.FindAccounts:input_type -> nalora.v1.FindAccountsRequest
+	25, // 33: nalora.v1.GatewayService.StreamEntries:input_type -> nalora.v1.StreamEntriesRequest
+	27, // 34: nalora.v1.GatewayService.GetPeerCommittee:input_type -> nalora.v1.GetPeerCommitteeRequest
+	30, // 35: nalora.v1.GatewayService.GetTariff:input_type -> nalora.v1.GetTariffRequest
+	33, // 36: nalora.v1.GatewayService.GetStatus:input_type -> nalora.v1.GetStatusRequest
+	38, // 37: nalora.v1.GatewayService.WatchHeaders:input_type -> nalora.v1.WatchHeadersRequest
+	6,  // 38: nalora.v1.GatewayService.Submit:output_type -> nalora.v1.SubmitResponse
+	8,  // 39: nalora.v1.GatewayService.SubmitOne:output_type -> nalora.v1.SubmitOneResponse
+	11, // 40: nalora.v1.GatewayService.WatchCredits:output_type -> nalora.v1.WatchCreditsResponse
+	6,  // 41: nalora.v1.GatewayService.Exchange:output_type -> nalora.v1.SubmitResponse
+	14, // 42: nalora.v1.GatewayService.GetReceipt:output_type -> nalora.v1.GetReceiptResponse
+	16, // 43: nalora.v1.GatewayService.GetNonceReceipt:output_type -> nalora.v1.GetNonceReceiptResponse
+	18, // 44: nalora.v1.GatewayService.GetKeyReceipt:output_type -> nalora.v1.GetKeyReceiptResponse
+	20, // 45: nalora.v1.GatewayService.ListPaymentKeys:output_type -> nalora.v1.ListPaymentKeysResponse
+	24, // 46: nalora.v1.GatewayService.GetAccount:output_type -> nalora.v1.GetAccountResponse
+	22, // 47: nalora.v1.GatewayService.FindAccounts:output_type -> nalora.v1.FindAccountsResponse
+	26, // 48: nalora.v1.GatewayService.StreamEntries:output_type -> nalora.v1.StreamEntriesResponse
+	28, // 49: nalora.v1.GatewayService.GetPeerCommittee:output_type -> nalora.v1.GetPeerCommitteeResponse
+	31, // 50: nalora.v1.GatewayService.GetTariff:output_type -> nalora.v1.GetTariffResponse
+	34, // 51: nalora.v1.GatewayService.GetStatus:output_type -> nalora.v1.GetStatusResponse
+	39, // 52: nalora.v1.GatewayService.WatchHeaders:output_type -> nalora.v1.WatchHeadersResponse
+	38, // [38:53] is the sub-list for method output_type
+	23, // [23:38] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_nalora_v1_gateway_proto_init() }
@@ -3217,7 +3344,7 @@ func file_nalora_v1_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_nalora_v1_gateway_proto_rawDesc), len(file_nalora_v1_gateway_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1310,6 +1310,8 @@ type ChannelSummary struct {
 	Acknowledged  uint64 `protobuf:"varint,3,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
 	InboxSize     uint64 `protobuf:"varint,4,opt,name=inbox_size,json=inboxSize,proto3" json:"inboxSize,omitempty"`
 	PeerEpoch     uint64 `protobuf:"varint,5,opt,name=peer_epoch,json=peerEpoch,proto3" json:"peerEpoch,omitempty"`
+	// The newest protocol version that both shards have certified, which the entries to the peer may use.
+	ProtocolVersion uint64 `protobuf:"varint,6,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocolVersion,omitempty"`
 }
 
 func (x *ChannelSummary) Reset() {
@@ -1349,6 +1351,13 @@ func (x *ChannelSummary) GetInboxSize() uint64 {
 func (x *ChannelSummary) GetPeerEpoch() uint64 {
 	if x != nil {
 		return x.PeerEpoch
+	}
+	return 0
+}
+
+func (x *ChannelSummary) GetProtocolVersion() uint64 {
+	if x != nil {
+		return x.ProtocolVersion
 	}
 	return 0
 }
@@ -1404,7 +1413,8 @@ type GetStatusResponse struct {
 	// Empty unless the request has include_members.
 	Members []*MemberStatus `protobuf:"bytes,20,rep,name=members,proto3" json:"members,omitempty"`
 	// Random, and constant until the gateway restarts. It shows whether two URLs lead to one gateway.
-	InstanceId string `protobuf:"bytes,21,opt,name=instance_id,json=instanceId,proto3" json:"instanceId,omitempty"`
+	InstanceId string         `protobuf:"bytes,21,opt,name=instance_id,json=instanceId,proto3" json:"instanceId,omitempty"`
+	Upgrade    *UpgradeStatus `protobuf:"bytes,22,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -1556,6 +1566,85 @@ func (x *GetStatusResponse) GetMembers() []*MemberStatus {
 func (x *GetStatusResponse) GetInstanceId() string {
 	if x != nil {
 		return x.InstanceId
+	}
+	return ""
+}
+
+func (x *GetStatusResponse) GetUpgrade() *UpgradeStatus {
+	if x != nil {
+		return x.Upgrade
+	}
+	return nil
+}
+
+// UpgradeStatus is the shard's progress towards its next protocol version.
+type UpgradeStatus struct {
+	unknownFields []byte
+	// This gateway's release, and the newest protocol version that it supports.
+	Release          string `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	SupportedVersion uint64 `protobuf:"varint,2,opt,name=supported_version,json=supportedVersion,proto3" json:"supportedVersion,omitempty"`
+	ActiveVersion    uint64 `protobuf:"varint,3,opt,name=active_version,json=activeVersion,proto3" json:"activeVersion,omitempty"`
+	// The version that the union has resolved, or else active_version.
+	TargetVersion uint64 `protobuf:"varint,4,opt,name=target_version,json=targetVersion,proto3" json:"targetVersion,omitempty"`
+	// The stake whose releases support a higher target_version, or without one, any version above active_version.
+	SupportingStake uint64 `protobuf:"varint,5,opt,name=supporting_stake,json=supportingStake,proto3" json:"supportingStake,omitempty"`
+	// The stake that has announced a higher target_version on the ledger in this epoch.
+	AnnouncedStake uint64 `protobuf:"varint,6,opt,name=announced_stake,json=announcedStake,proto3" json:"announcedStake,omitempty"`
+	// "resolution", "members", "gateways", "announcements" or "boundary". Empty if no upgrade is under way.
+	WaitsFor string `protobuf:"bytes,7,opt,name=waits_for,json=waitsFor,proto3" json:"waitsFor,omitempty"`
+}
+
+func (x *UpgradeStatus) Reset() {
+	*x = UpgradeStatus{}
+}
+
+func (*UpgradeStatus) ProtoMessage() {}
+
+func (x *UpgradeStatus) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *UpgradeStatus) GetSupportedVersion() uint64 {
+	if x != nil {
+		return x.SupportedVersion
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetActiveVersion() uint64 {
+	if x != nil {
+		return x.ActiveVersion
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetTargetVersion() uint64 {
+	if x != nil {
+		return x.TargetVersion
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetSupportingStake() uint64 {
+	if x != nil {
+		return x.SupportingStake
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetAnnouncedStake() uint64 {
+	if x != nil {
+		return x.AnnouncedStake
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetWaitsFor() string {
+	if x != nil {
+		return x.WaitsFor
 	}
 	return ""
 }
@@ -3365,6 +3454,11 @@ func (m *ChannelSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if m.ProtocolVersion != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ProtocolVersion))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.PeerEpoch != 0 {
 		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.PeerEpoch))
 		i--
@@ -3458,6 +3552,18 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if m.Upgrade != nil {
+		size, err := m.Upgrade.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
 	}
 	if len(m.InstanceId) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.InstanceId)
@@ -3604,6 +3710,73 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.NetworkId) > 0 {
 		i = protobuf_go_lite.EncodeString(dAtA, i, m.NetworkId)
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *UpgradeStatus) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *UpgradeStatus) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *UpgradeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.WaitsFor) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.WaitsFor)
+		i--
+		dAtA[i] = 0x3a
+	}
+	if m.AnnouncedStake != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.AnnouncedStake))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.SupportingStake != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SupportingStake))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.TargetVersion != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.TargetVersion))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.ActiveVersion != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.ActiveVersion))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.SupportedVersion != 0 {
+		i = protobuf_go_lite.EncodeVarint(dAtA, i, uint64(m.SupportedVersion))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Release) > 0 {
+		i = protobuf_go_lite.EncodeString(dAtA, i, m.Release)
 		i--
 		dAtA[i] = 0xa
 	}
@@ -4353,6 +4526,7 @@ func (m *ChannelSummary) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.Acknowledged)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.InboxSize)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.PeerEpoch)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ProtocolVersion)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4410,6 +4584,27 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 		n += protobuf_go_lite.SizeMessage(2, l)
 	}
 	n += protobuf_go_lite.SizeStringNonEmpty(2, m.InstanceId)
+	if m.Upgrade != nil {
+		l = m.Upgrade.SizeVT()
+		n += protobuf_go_lite.SizeMessage(2, l)
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *UpgradeStatus) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.Release)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SupportedVersion)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.ActiveVersion)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.TargetVersion)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.SupportingStake)
+	n += protobuf_go_lite.SizeVarintNonZero(1, m.AnnouncedStake)
+	n += protobuf_go_lite.SizeStringNonEmpty(1, m.WaitsFor)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6813,6 +7008,15 @@ func (m *ChannelSummary) UnmarshalVT(dAtA []byte) error {
 			if err != nil {
 				return err
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProtocolVersion", wireType)
+			}
+			m.ProtocolVersion = 0
+			m.ProtocolVersion, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -7130,6 +7334,127 @@ func (m *GetStatusResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.InstanceId = v
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Upgrade", wireType)
+			}
+			msgStart, postIndex, err := protobuf_go_lite.DecodeLengthDelimited(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			if m.Upgrade == nil {
+				m.Upgrade = &UpgradeStatus{}
+			}
+			if err := m.Upgrade.UnmarshalVT(dAtA[msgStart:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protobuf_go_lite.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *UpgradeStatus) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	var err error
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		wire, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+		if err != nil {
+			return err
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: UpgradeStatus: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: UpgradeStatus: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Release", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.Release = v
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportedVersion", wireType)
+			}
+			m.SupportedVersion = 0
+			m.SupportedVersion, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveVersion", wireType)
+			}
+			m.ActiveVersion = 0
+			m.ActiveVersion, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TargetVersion", wireType)
+			}
+			m.TargetVersion = 0
+			m.TargetVersion, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportingStake", wireType)
+			}
+			m.SupportingStake = 0
+			m.SupportingStake, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnouncedStake", wireType)
+			}
+			m.AnnouncedStake = 0
+			m.AnnouncedStake, iNdEx, err = protobuf_go_lite.DecodeVarint(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitsFor", wireType)
+			}
+			var v string
+			v, iNdEx, err = protobuf_go_lite.DecodeString(dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+			m.WaitsFor = v
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])

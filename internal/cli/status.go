@@ -33,16 +33,18 @@ const (
 
 // shardStatus is the newest verified header and committee of one shard.
 type shardStatus struct {
-	Shard       protocol.ShardID `json:"shard"`
-	State       string           `json:"state"`
-	Height      uint64           `json:"height,omitzero"`
-	BlockTime   time.Time        `json:"block_time,omitzero"`
-	Epoch       uint64           `json:"epoch"`
-	EpochEndsAt time.Time        `json:"epoch_ends_at,omitzero"`
-	MemberCount int              `json:"members,omitzero"`
-	TotalStake  uint64           `json:"total_stake,string,omitzero"`
-	Error       string           `json:"error,omitzero"`
-	Report      *gatewayReport   `json:"gateway_report,omitzero"`
+	Shard           protocol.ShardID `json:"shard"`
+	State           string           `json:"state"`
+	Height          uint64           `json:"height,omitzero"`
+	BlockTime       time.Time        `json:"block_time,omitzero"`
+	Epoch           uint64           `json:"epoch"`
+	EpochEndsAt     time.Time        `json:"epoch_ends_at,omitzero"`
+	MemberCount     int              `json:"members,omitzero"`
+	TotalStake      uint64           `json:"total_stake,string,omitzero"`
+	ProtocolVersion uint64           `json:"protocol_version,omitzero"`
+	Gateways        []gatewayRelease `json:"gateways"`
+	Error           string           `json:"error,omitzero"`
+	Report          *gatewayReport   `json:"gateway_report,omitzero"`
 }
 
 func newStatusCommand() *cobra.Command {
@@ -50,6 +52,7 @@ func newStatusCommand() *cobra.Command {
 		Use: "status", Short: "Print each shard's newest verified block and committee", Args: cobra.NoArgs,
 		Long: "Print each shard's newest verified block and committee.\n\n" +
 			"The voting stake, the members that do not vote and the conditions are one gateway's report, which is not verified.\n" +
+			"During an upgrade it also prints the release of each member and gateway, and what the activation waits for.\n" +
 			"It needs no wallet. The exit code is 0 only if every shard with a gateway in the network file has a recent block,\n" +
 			"and that report does not show it without a voting quorum.",
 	}
@@ -86,6 +89,7 @@ func fetchShardStatuses(ctx context.Context, connection *client.Client) (statuse
 			status := &shardStatus{Shard: shard, State: shardUnavailable}
 			statuses = append(statuses, status)
 			fetches.Go(func() { status.fetchState(ctx, connection) })
+			fetches.Go(func() { status.Gateways = fetchGatewayReleases(ctx, connection, shard) })
 		}
 	}
 	fetches.Wait()
@@ -137,6 +141,7 @@ func (s *shardStatus) fetchHeader(ctx context.Context, connection *client.Client
 	s.BlockTime = header.Time.Time()
 	s.Epoch = document.Epoch
 	s.EpochEndsAt = document.EndsAt.Time()
+	s.ProtocolVersion = document.GetActiveVersion()
 	s.MemberCount = len(document.Members)
 	s.TotalStake = document.SumStake()
 	if time.Since(s.BlockTime) > lightclient.DefaultMaxHeaderAge {
@@ -153,21 +158,22 @@ func reportShardStatuses(command *cobra.Command, network protocol.NetworkID, sta
 	var text strings.Builder
 	var failures []error
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "shard\tstate\theight\tblock age\tepoch\tends at\tmembers\tstake\tvoting")
+	fmt.Fprintln(table, "shard\tstate\theight\tblock age\tepoch\tends at\tmembers\tstake\tvoting\tversion")
 	for _, status := range statuses {
 		if status.Error != "" {
 			failures = append(failures, fmt.Errorf("shard %d: %s", status.Shard, status.Error))
 		}
 		if status.Height == 0 {
-			fmt.Fprintf(table, "%d\t%s\t\t\t\t\t\t\t\n", status.Shard, status.State)
+			fmt.Fprintf(table, "%d\t%s\t\t\t\t\t\t\t\t\n", status.Shard, status.State)
 			continue
 		}
-		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%d\t%s\t%d\t%d\t%s\n", status.Shard, status.State, status.Height, formatAge(status.BlockTime),
-			status.Epoch, status.EpochEndsAt.Format(time.RFC3339), status.MemberCount, status.TotalStake, status.Report.formatVotingShare())
+		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%d\t%s\t%d\t%d\t%s\t%d\n", status.Shard, status.State, status.Height, formatAge(status.BlockTime),
+			status.Epoch, status.EpochEndsAt.Format(time.RFC3339), status.MemberCount, status.TotalStake, status.Report.formatVotingShare(),
+			status.ProtocolVersion)
 	}
 	_ = table.Flush() // A strings.Builder cannot fail.
 	for _, status := range statuses {
-		text.WriteString(status.Report.formatFindings(status.Shard))
+		text.WriteString(status.Report.formatFindings(status.Shard) + status.formatUpgrade())
 	}
 	err := printResult(command, map[string]any{"network": network, "shards": statuses},
 		"Network %s\n%s", network, strings.TrimSpace(text.String()))

@@ -35,6 +35,7 @@ type gatewayReport struct {
 	TotalStake  uint64             `json:"total_stake,string"`
 	Conditions  []health.Condition `json:"conditions,omitzero"`
 	Members     []health.Member    `json:"members"`
+	Upgrade     health.Upgrade     `json:"upgrade,omitzero"`
 }
 
 // fetchBestReport returns the first report of a ready gateway of shard, or else of any. It returns nil if none responds.
@@ -68,7 +69,7 @@ func fetchReport(ctx context.Context, network protocol.NetworkID, gateway client
 	report := &gatewayReport{
 		URL: gateway.URL, Height: status.GetHeader().GetHeight(),
 		OnlineStake: status.GetOnlineStake(), TotalStake: status.GetTotalStake(),
-		Conditions: convertConditions(status.GetConditions()),
+		Conditions: convertConditions(status.GetConditions()), Upgrade: convertUpgrade(status.GetUpgrade()),
 	}
 	for _, member := range status.GetMembers() {
 		var nodeKey protocol.PublicKey
@@ -133,11 +134,15 @@ func (r *gatewayReport) formatFindings(shard protocol.ShardID) string {
 	if findings == "" {
 		return ""
 	}
-	removeControl := func(character rune) rune {
+	return fmt.Sprintf("\nShard %d, as reported by %s:\n%s", shard, r.URL, removeControlCharacters(findings))
+}
+
+// removeControlCharacters keeps line breaks.
+func removeControlCharacters(text string) string {
+	return strings.Map(func(character rune) rune {
 		if character != '\n' && !unicode.IsPrint(character) {
 			return -1
 		}
 		return character
-	}
-	return fmt.Sprintf("\nShard %d, as reported by %s:\n%s", shard, r.URL, strings.Map(removeControl, findings))
+	}, text)
 }

@@ -30,15 +30,9 @@ func listChainConditions(now time.Time, observed *chain.Chain) (conditions []hea
 	if !observed.IsHistoryComplete() {
 		conditions = append(conditions, health.CodeHistoryMissing.NewCondition("%d ranges of blocks remain", len(observed.ListGaps())))
 	}
-	const versionFormat = "protocol version %d is required, and it supports %d"
 	committed := observed.GetCommitted()
 	if lead := committed.Header.Time.Time().Sub(now); lead > maxBlockTimeLead {
 		conditions = append(conditions, health.CodeBlockTimeAhead.NewCondition("by %s", lead.Round(time.Second)))
-	}
-	if required := committed.Committee.Document.ProtocolVersion; required > protocol.Version {
-		conditions = append(conditions, health.CodeReleaseOutdated.NewCondition(versionFormat, required, protocol.Version))
-	} else if target := committed.Registry.TargetVersion; target > protocol.Version {
-		conditions = append(conditions, health.CodeUpgradePending.NewCondition(versionFormat, target, protocol.Version))
 	}
 	return conditions
 }

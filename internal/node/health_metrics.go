@@ -56,6 +56,7 @@ func (c healthCollector) Collect(samples chan<- prometheus.Metric) {
 		addGauge("condition", "1 while the condition holds.",
 			prometheus.Labels{"code": string(code), "severity": string(code.GetDefinition().Severity)}, ConvertBool(holds))
 	}
+	addUpgradeGauges(addGauge, &summary.Upgrade)
 	for _, member := range summary.Members {
 		labels := prometheus.Labels{"member": member.Name, "node_key": member.NodeKey.String()}
 		addGauge("member_stake", "Stake of a member.", labels, float64(member.Stake))

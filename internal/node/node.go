@@ -28,6 +28,7 @@ import (
 	"github.com/nalora/nalora/internal/core/discovery"
 	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/core/upgrade"
 	"github.com/nalora/nalora/internal/node/eventloop"
 	"github.com/nalora/nalora/internal/node/keys"
 	"github.com/nalora/nalora/internal/node/transport"
@@ -54,7 +55,8 @@ type Node struct {
 	ComputeWorkers int
 	Metrics        *prometheus.Registry
 	Admin          *http.ServeMux
-	Random         *rand.Rand // For use on the loop only.
+	Random         *rand.Rand       // For use on the loop only.
+	Upgrades       *upgrade.Tracker // For use on the loop only.
 	Budget         *diskbudget.Monitor
 	Archive        *coldstore.Archive // Nil if none is configured.
 
@@ -74,7 +76,8 @@ type Node struct {
 // addresses. The caller must call Close.
 func Open(ctx context.Context, settings *config.Node) (*Node, error) {
 	n := newNode(settings)
-	err := n.runSteps(ctx, n.loadIdentity, n.lockDirectories, n.openBudget, n.openArchive, n.openTransport, n.startAdminServer)
+	err := n.runSteps(ctx, n.loadIdentity, n.lockDirectories, n.checkStoredVersion, n.openBudget, n.openArchive, n.openTransport,
+		n.createUpgradeTracker, n.startAdminServer)
 	if err != nil {
 		return nil, err
 	}
@@ -184,7 +187,9 @@ func (n *Node) OpenDirectory(archive discovery.Archive) (*discovery.Directory, e
 // Run drives role until ctx ends and all background work has finished. It returns the cause that ctx was
 // canceled with, or nil after a plain cancellation. ObserveChain must have been called.
 func (n *Node) Run(ctx context.Context, role Role) error {
-	component, err := n.installInterceptor(ctx, n.startMonitor(role))
+	ctx, stop := n.extendForHandover(ctx, &role)
+	defer stop(nil)
+	component, err := n.installInterceptor(ctx, n.startMonitor(role, stop))
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ func RestoreFromArchive(ctx context.Context, settings *config.Node, checkpoint *
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	n := newNode(settings)
-	if err := n.runSteps(ctx, n.loadIdentity, n.lockDirectories, n.openBudget, n.openArchive); err != nil {
+	if err := n.runSteps(ctx, n.loadIdentity, n.lockDirectories, n.checkStoredVersion, n.openBudget, n.openArchive); err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, n.Close()) }()

@@ -1,7 +1,7 @@
 package node
 
 import (
-	"cmp"
+	"context"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -10,6 +10,7 @@ import (
 	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/core/upgrade"
 	"github.com/nalora/nalora/internal/storage/coldstore"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
@@ -27,6 +28,8 @@ type Role struct {
 	GetVote func() health.Position
 	// GetConsensusKey is health.Config.GetConsensusKey.
 	GetConsensusKey func(document *protocol.StakeDocument) *protocol.PrivateKey
+	// HandOver, unless it is nil, is repeated before the node stops, until it reports that other nodes have taken its duties.
+	HandOver func(now time.Time) (isDone bool)
 	// GetStorageHealth must be safe off the loop.
 	GetStorageHealth func() store.Health
 	// BuildStatus returns the value that GET /status serves as JSON.
@@ -44,14 +47,18 @@ func GetRelease() string {
 // GetHealth returns a summary that is at most a second old, or nil until the loop has started. It is safe for concurrent use.
 func (n *Node) GetHealth() *health.Summary { return n.summary.Load() }
 
-// monitoredComponent adds the health monitor to the component of a role.
+// monitoredComponent adds the health monitor and the handling of upgrades to the component of a role.
 type monitoredComponent struct {
-	role    peer.Component
-	monitor *health.Monitor
+	role     peer.Component
+	monitor  *health.Monitor
+	upgrades *upgrade.Tracker
+	guard    *versionGuard
 }
 
 func (c monitoredComponent) Handle(now time.Time, from peer.ID, topic peer.Topic, payload []byte) error {
-	if topic == peer.TopicHealth {
+	if topic == peer.TopicHealth && upgrade.IsMessage(payload) {
+		return c.upgrades.Handle(now, from, topic, payload)
+	} else if topic == peer.TopicHealth {
 		return c.monitor.Handle(now, from, topic, payload)
 	}
 	return c.role.Handle(now, from, topic, payload)
@@ -59,13 +66,19 @@ func (c monitoredComponent) Handle(now time.Time, from peer.ID, topic peer.Topic
 
 // Tick runs the monitor first, so that a summary exists before the role serves anything.
 func (c monitoredComponent) Tick(now time.Time) time.Time {
-	return peer.PickEarliest(c.monitor.Tick(now), c.role.Tick(now))
+	c.guard.checkVersion(now)
+	return peer.PickEarliest(c.monitor.Tick(now), c.upgrades.Tick(now), c.role.Tick(now))
 }
 
-func (n *Node) startMonitor(role Role) peer.Component {
+func (n *Node) startMonitor(role Role, stop context.CancelCauseFunc) peer.Component {
 	n.role = role
+	if role.GetVote == nil {
+		n.Upgrades.SendStatements(func() []peer.ID {
+			return role.Directory.ListSyncSources(n.observed.GetCommitted().Committee.Document.Epoch)
+		})
+	}
 	n.monitor = health.NewMonitor(health.Config{
-		Self: n.Key.PublicKey(), Name: cmp.Or(n.Config.Name, n.Config.Advertise), Release: GetRelease(),
+		Self: n.Key.PublicKey(), Name: n.getName(), Release: GetRelease(),
 		IsRelay: role.GetVote == nil, Upstreams: n.Config.ListUpstreamKeys(), Network: n.Network, IsAttached: true,
 		GetLocal: n.getLocalHealth, GetAddress: n.findAddress,
 		NetworkID: n.observed.GetCommitted().Header.Network, GetConsensusKey: role.GetConsensusKey,
@@ -80,7 +93,7 @@ func (n *Node) startMonitor(role Role) peer.Component {
 	})
 	n.Metrics.MustRegister(newHealthCollector(role.Name, n.GetHealth))
 	registerStorageMetrics(n.Metrics, role.GetStorageHealth)
-	return monitoredComponent{role: role.Component, monitor: n.monitor}
+	return monitoredComponent{role: role.Component, monitor: n.monitor, upgrades: n.Upgrades, guard: n.startVersionGuard(stop)}
 }
 
 func (n *Node) getLocalHealth(now time.Time) health.Local {
@@ -89,6 +102,9 @@ func (n *Node) getLocalHealth(now time.Time) health.Local {
 		Conditions: slices.Concat(listChainConditions(now, n.observed), listStorageConditions(n.role.GetStorageHealth()),
 			n.listDiskConditions(), n.role.ListConditions(now)),
 	}
+	committed := n.observed.GetCommitted()
+	local.Upgrade = n.Upgrades.GetProgress(now, &committed.Committee.Document, committed.Registry)
+	local.Conditions = append(local.Conditions, n.Upgrades.ListConditions(now, &committed.Committee.Document, committed.Registry)...)
 	if n.role.GetVote != nil {
 		local.Vote = n.role.GetVote()
 	}

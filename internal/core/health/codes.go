@@ -31,8 +31,8 @@ var (
 	CodeCutOff = defineCode("cut_off", SeverityUnready, "no member of the committee reports to this node",
 		"Unless peer_incompatible is reported too, check the network, and that its peers list a gateway in followers. "+
 			"If all seeds are gone, replace them by GET /seeds of a running node.")
-	CodePeerIncompatible = defineCode("peer_incompatible", SeverityWarning, "a peer has another peer protocol version or network ID",
-		"Install the same release on all nodes. If they have it, compare their genesis files.")
+	CodePeerIncompatible = defineCode("peer_incompatible", SeverityWarning, "a peer shares no protocol version or has another network ID",
+		"Install the current release on the older node. If both have it, compare their genesis files.")
 	CodeBehind = defineCode("behind", SeverityUnready, "the node lacks the shard's recent blocks",
 		"If the lag does not shrink, check the node's CPU, disk and links.")
 	CodeClockOffset = defineCode("clock_offset", SeverityWarning, "the clock differs from the committee's by more than 1 s",
@@ -61,12 +61,8 @@ var (
 		"Run 'nalora validator join'. If it has left, stop it once 'nalora validator status --can-stop' succeeds.")
 )
 
-// Conditions of a node's release, configuration and storage.
+// Conditions of a node's configuration and storage.
 var (
-	CodeReleaseOutdated = defineCode("release_outdated", SeverityError, "this release cannot execute the shard's blocks",
-		"Install the current release and restart.")
-	CodeUpgradePending = defineCode("upgrade_pending", SeverityWarning, "the union has resolved a protocol version that this release lacks",
-		"Install the current release before the epoch ends.")
 	CodeConfigNotApplied = defineCode("config_not_applied", SeverityWarning,
 		"the configuration file differs from the running configuration",
 		"Correct the file if it is invalid. Keys other than followers and seeds need a restart.")

@@ -48,6 +48,7 @@ func (m *Monitor) buildSummary(now time.Time, local *Local) *Summary {
 		summary.Members = append(summary.Members, member)
 	}
 	disambiguateNames(summary.Members)
+	summary.Upgrade = local.Upgrade.addReports(summary)
 	// A node that is cut off knows nothing about its shard.
 	if m.isStalled(now) && m.hasPeers(now) {
 		summary.Conditions = append(summary.Conditions, explainStall(summary))

@@ -40,6 +40,7 @@ type Local struct {
 	Recipients []peer.ID           // The validators and followers that are sent reports.
 	Vote       Position            // Its newest notarize vote.
 	Conditions []Condition
+	Upgrade    Upgrade // Without the fields that the members' reports determine.
 }
 
 // Config holds the dependencies of a Monitor.

@@ -201,8 +201,8 @@ func TestFailedMemberDoesNotCountAndOnlyItMayPause(t *testing.T) {
 		"slow clock": {func(n *testNode) { n.clockOffset = -time.Minute; n.restart() }, MemberNotVoting, []Code{CodeClockBehind}},
 		"no votes":   {func(n *testNode) { n.isNotVoting = true }, MemberNotVoting, []Code{CodeNotVoting}},
 		"outdated release": {func(n *testNode) {
-			n.isStuck, n.local.Conditions = true, []Condition{CodeReleaseOutdated.GetDefinition()}
-		}, MemberNotVoting, []Code{CodeReleaseOutdated}},
+			n.isStuck, n.local.Conditions = true, []Condition{CodeWriteFailed.GetDefinition()}
+		}, MemberNotVoting, []Code{CodeWriteFailed}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTestShard(t)

@@ -71,7 +71,8 @@ type report struct {
 // isAble reports whether the member has voted since its start, and nothing blocks it.
 func (r *report) isAble() bool { return !r.IsBlocked && r.Vote != Position{} }
 
-func codeText(text *string, c *codec.Codec) {
+// CodeText codes a name or a release. Decoding refuses one that is not printable.
+func CodeText(text *string, c *codec.Codec) {
 	c.String(text, MaxNameBytes)
 	if c.IsDecoding() && !textPattern.MatchString(*text) {
 		c.Failf("text %q is empty or not printable ASCII", *text)
@@ -80,8 +81,8 @@ func codeText(text *string, c *codec.Codec) {
 
 func (r *report) code(c *codec.Codec) {
 	r.NodeKey.Code(c)
-	codeText(&r.Name, c)
-	codeText(&r.Release, c)
+	CodeText(&r.Name, c)
+	CodeText(&r.Release, c)
 	c.Varint(&r.ProtocolVersion)
 	c.Int64(&r.CreatedAt)
 	c.Varint(&r.HeldMicroseconds)
@@ -90,7 +91,7 @@ func (r *report) code(c *codec.Codec) {
 	r.Tip.Time.Code(c)
 	r.Vote.code(c)
 	c.Bool(&r.IsBlocked)
-	codec.List(c, &r.Codes, maxReportCodes, func(code *Code, c *codec.Codec) { codeText((*string)(code), c) })
+	codec.List(c, &r.Codes, maxReportCodes, func(code *Code, c *codec.Codec) { CodeText((*string)(code), c) })
 	codec.Optional(c, &r.StallSignature, (*protocol.Signature).Code)
 }
 

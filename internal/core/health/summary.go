@@ -41,6 +41,7 @@ type Summary struct {
 	CreatedAt  time.Time   `json:"-"`
 	Conditions []Condition `json:"conditions"`
 	Members    []Member    `json:"members"`
+	Upgrade    Upgrade     `json:"upgrade"`
 	// Position is that of the shard's newest finalized block, which this node may lack.
 	Position Position `json:"position"`
 	// OnlineStake belongs to the members in MemberVoting.

@@ -21,7 +21,11 @@ func (r *Replica) announceReady(now time.Time, status *consensus.Status) time.Ti
 		return dueAt
 	}
 	canVote := status.Phase == consensus.PhaseRecovered && status.Err == nil && r.chain.Err() == nil
-	if !canVote || r.notices.contains(noticeKey{sender: r.self}) || !committed.Registry.NeedsReady(r.self) {
+	if !canVote || r.notices.contains(noticeKey{sender: r.self}) {
+		return time.Time{}
+	}
+	version, isDue := r.config.Upgrades.SelectReadyVersion(now, document, committed.Registry)
+	if !isDue {
 		return time.Time{}
 	}
 	r.readyAttemptAt = now
@@ -37,7 +41,7 @@ func (r *Replica) announceReady(now time.Time, status *consensus.Status) time.Ti
 	}
 	content := protocol.ReadyContent{
 		Network: committed.Header.Network, Shard: document.Shard, Epoch: document.Epoch,
-		NodeKey: r.self, NextConsensusKey: nextKey.PublicKey(), MaxProtocolVersion: protocol.Version,
+		NodeKey: r.self, NextConsensusKey: nextKey.PublicKey(), MaxProtocolVersion: version,
 	}
 	r.notices.addOwn(content.Sign(key, nextKey))
 	return now.Add(status.GracePeriod)

@@ -55,6 +55,7 @@ func (s *Service) buildStatus(now time.Time, view *follower.View, summary *healt
 		EpochEndsAtUs: int64(document.EndsAt), Fee: view.Version.Registry.Parameters.Fee, Channels: summarizeChannels(view.Version),
 		MemberCount: uint32(len(summary.Members)), TotalStake: summary.TotalStake, OnlineStake: summary.OnlineStake,
 		Conditions:            convertConditions(summary.Conditions),
+		Upgrade:               convertUpgrade(&summary.Upgrade),
 		Currency:              summarizeCurrency(view.Version.GetTariff().Currency),
 		TransactionsPerSecond: computeTransactionRate(views, now),
 		InstanceId:            s.instanceID,
@@ -107,4 +108,12 @@ func convertMembers(members []health.Member) (converted []*api.MemberStatus) {
 		})
 	}
 	return converted
+}
+
+func convertUpgrade(upgrade *health.Upgrade) *api.UpgradeStatus {
+	return &api.UpgradeStatus{
+		Release: upgrade.Release, SupportedVersion: upgrade.SupportedVersion, ActiveVersion: upgrade.ActiveVersion,
+		TargetVersion: upgrade.TargetVersion, SupportingStake: upgrade.SupportingStake, AnnouncedStake: upgrade.AnnouncedStake,
+		WaitsFor: string(upgrade.WaitsFor),
+	}
 }

@@ -23,6 +23,7 @@ func summarizeChannels(version *ledger.Version) (summaries []*api.ChannelSummary
 			summaries = append(summaries, &api.ChannelSummary{
 				PeerShard: uint32(peerShard), OutboxSize: channel.Outbox.Size, Acknowledged: channel.Acknowledged,
 				InboxSize: channel.Inbox.Size, PeerEpoch: channel.PeerEpoch,
+				ProtocolVersion: version.GetChannelVersion(protocol.ShardID(peerShard)),
 			})
 		}
 	}

@@ -57,7 +57,7 @@ func (t *Transport) dialPeer(key channelKey, address string) error {
 	if err != nil {
 		return err
 	}
-	buffered, config := newSocket(connection), newTLSConfig(t.certificate, []string{t.protocols[key.class], t.createTicket(key.id)})
+	buffered, config := newSocket(connection), newTLSConfig(t.certificate, t.listOfferedProtocols(key))
 	return t.openLink(t.ctx, buffered, tls.Client(buffered, config), &key.id)
 }
 
@@ -77,6 +77,7 @@ func (t *Transport) openLink(ctx context.Context, buffered *socket, secured *tls
 		transport: t, key: channelKey{remote.id, linkClass}, remote: remote, isInbound: dialedID == nil,
 		socket: buffered, secured: secured, openedAt: now, queued: make(chan struct{}, 1),
 	}
+	opened.version = t.getLinkVersion(secured.ConnectionState().NegotiatedProtocol)
 	if t.config.InjectLatency {
 		opened.delay = latency.GetOneWayDelay(t.config.Region, remote.region)
 	}
@@ -93,7 +94,7 @@ func (t *Transport) performHandshake(ctx context.Context, buffered *socket, secu
 	defer cancel()
 	if err := secured.HandshakeContext(ctx); err != nil {
 		if strings.Contains(err.Error(), "application protocol") { // crypto/tls has no type for either side's error.
-			err = fmt.Errorf("%w, which speaks version %d: %w", ErrIncompatiblePeer, wireVersion, err)
+			err = fmt.Errorf("%w, which speaks version %d down to %d: %w", ErrIncompatiblePeer, t.config.Version, oldestLinkVersion, err)
 		}
 		return identity{}, 0, fmt.Errorf("TLS handshake for network %s: %w", t.config.Network, err)
 	}

@@ -68,6 +68,8 @@ func parseFrameHeader(header [frameHeaderBytes]byte, linkClass class) (peer.Topi
 type frame struct {
 	topic   peer.Topic
 	payload []byte
+	// variants, unless it is nil, replaces payload once the link is known.
+	variants []peer.Variant
 	// time is when the frame was sent while it waits for a connection, and when it is due afterwards.
 	time time.Time
 }

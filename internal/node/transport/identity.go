@@ -17,9 +17,6 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// wireVersion is the version of the frames and of all peer messages. It is part of the ALPN protocol name.
-const wireVersion = 5
-
 var (
 	// ErrWrongPeer means that an address is served by another node key than the one dialed.
 	ErrWrongPeer = errors.New("wrong node key")
@@ -72,14 +69,6 @@ func parseIdentity(certificate *x509.Certificate) (identity, error) {
 	return identity{id: peer.ID(key), instance: peer.InstanceID(instanceID), shard: protocol.ShardID(shard), region: region}, err
 }
 
-// listProtocols returns the ALPN protocol names by class. Nodes of different networks share none.
-func listProtocols(network protocol.NetworkID) (names []string) {
-	for linkClass := range classCount {
-		names = append(names, fmt.Sprintf("nalora/%d/%s/%s", wireVersion, network, linkClass))
-	}
-	return names
-}
-
 func newTLSConfig(certificate tls.Certificate, protocols []string) *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
@@ -102,5 +91,5 @@ func authenticatePeer(state *tls.ConnectionState, protocols []string) (identity,
 			protocol.ErrWrongNetwork, state.NegotiatedProtocol, protocols)
 	}
 	remote, err := parseIdentity(state.PeerCertificates[0])
-	return remote, class(index), err
+	return remote, class(index % int(classCount)), err
 }

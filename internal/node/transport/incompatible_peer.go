@@ -17,7 +17,7 @@ type incompatibleDial struct {
 // CheckPeerVersions returns an error if a recently dialed peer has refused this node's protocol version or network.
 func (t *Transport) CheckPeerVersions() error {
 	if dial := t.incompatibleDial.Load(); dial != nil && time.Since(dial.failedAt) < incompatibleDialLifetime {
-		return fmt.Errorf("%s refuses version %d on network %s", dial.address, wireVersion, t.config.Network)
+		return fmt.Errorf("%s refuses version %d and all earlier ones on network %s", dial.address, t.config.Version, t.config.Network)
 	}
 	return nil
 }

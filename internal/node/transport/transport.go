@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -28,6 +29,7 @@ type Config struct {
 	Shard         protocol.ShardID
 	Key           *protocol.PrivateKey
 	ListenAddress string
+	Version       uint64 // The newest protocol version of a link. The default is protocol.Version.
 	// Deliver receives each inbound message, in order per connection. Blocking applies backpressure.
 	Deliver func(ctx context.Context, from peer.ID, topic peer.Topic, payload []byte) error
 	// InjectLatency delays outbound messages by the one-way time from Region to the peer's region.
@@ -71,6 +73,7 @@ type Transport struct {
 // Listen binds config.ListenAddress. The transport can send at once, and accepts connections after Start.
 func Listen(config Config) (*Transport, error) {
 	instanceID := generateInstanceID()
+	config.Version = cmp.Or(config.Version, protocol.Version)
 	certificate, err := createCertificate(&config, instanceID)
 	if err != nil {
 		return nil, fmt.Errorf("create TLS certificate: %w", err)
@@ -81,7 +84,7 @@ func Listen(config Config) (*Transport, error) {
 		return nil, err
 	}
 	t := &Transport{
-		config: config, self: config.Key.PublicKey(), listener: listener, protocols: listProtocols(config.Network),
+		config: config, self: config.Key.PublicKey(), listener: listener, protocols: listProtocols(config.Network, config.Version),
 		instanceID: instanceID, certificate: certificate, metrics: newMetrics(config.Registerer),
 		unknownLimiter: rate.NewLimiter(allUnknownFramesPerSecond, allUnknownFrameBurst),
 		admission:      newAdmission(),
@@ -145,6 +148,11 @@ func (t *Transport) IsInstanceConnected(id peer.ID, instanceID peer.InstanceID) 
 
 // Send implements peer.Network. A message to the node's own key is dropped.
 func (t *Transport) Send(to peer.ID, topic peer.Topic, payload []byte) {
+	t.sendFrame(to, frame{topic: topic, payload: payload, time: time.Now()})
+}
+
+func (t *Transport) sendFrame(to peer.ID, sent frame) {
+	topic, payload := sent.topic, sent.payload
 	if to == t.self {
 		return
 	}
@@ -154,7 +162,6 @@ func (t *Transport) Send(to peer.ID, topic peer.Topic, payload []byte) {
 			"topic", topic.String(), "bytes", len(payload), "limit", getPayloadLimit(topic))
 		return
 	}
-	sent := frame{topic: topic, payload: payload, time: time.Now()}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	target := t.ensureChannel(channelKey{to, classifyTopic(topic)})

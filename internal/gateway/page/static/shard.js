@@ -2,6 +2,7 @@
 
 import { createElement, formatDuration, formatFigure, formatLatency, formatNumber, getElement, getOrCreateCard, updateChildren } from "./format.js";
 import { computeSpareStake, getBlockAgeSeconds, listCriticalMembers, selectStatus } from "./health.js";
+import { describeRelease, explainUpgrade, listGatewayReleases } from "./upgrade.js";
 
 /** @import { Gateway, Member, Status } from "./status.js" */
 /** @import { State, computeFigures } from "./health.js" */
@@ -81,12 +82,13 @@ function formatFigures(status, figures) {
 function describeEpoch(status) {
   const remainingSeconds = (Number(status.epochEndsAtUs) - Number(status.nowUs)) / 1e6;
   const end = remainingSeconds > 0 ? `ends in ${formatDuration(remainingSeconds)}` : "is due to end";
-  return `Height ${formatNumber(Number(status.header.height ?? 0))}. Epoch ${status.header.epoch ?? 0} ${end}.`;
+  const version = status.upgrade ? ` Protocol version ${status.upgrade.activeVersion}.` : "";
+  return `Height ${formatNumber(Number(status.header.height ?? 0))}. Epoch ${status.header.epoch ?? 0} ${end}.${version}`;
 }
 
 /** @param {Member} member */
 function createMemberRow(member) {
-  const cells = [member.name, formatNumber(BigInt(member.stake)), describeMemberState(member)];
+  const cells = [member.name, formatNumber(BigInt(member.stake)), describeMemberState(member), describeRelease(member.protocolVersion, member.release)];
   return createElement("tr", member.state === "voting" ? "" : "failed", ...cells.map((text) => createElement("td", "", text)));
 }
 
@@ -103,6 +105,8 @@ export function renderShard(summary) {
     ".state": [state],
     ".stake": status ? createStakeBar(status) : [],
     ".explanation": [gateways.length > 0 ? explainState(summary) : "This gateway's network file lists no gateway of this shard."],
+    ".upgrade": [explainUpgrade(status)],
+    ".releases": listGatewayReleases(gateways).map((text) => createElement("li", "", text)),
     ".faults": state === "unknown" ? [] : listFaults(status, gateways).map((text) => createElement("li", "", text)),
     dl: Object.entries(formatFigures(status, figures)).map(([label, text]) =>
       createElement("div", "", createElement("dt", "", label), createElement("dd", "", text)),

@@ -3,7 +3,17 @@
 /** @typedef {{ name: string, networkId: string, shards: { shard: number, urls: string[] }[] }} Manifest */
 /** @typedef {{ peerShard?: number, outboxSize?: string, acknowledged?: string, inboxSize?: string }} Channel */
 /** @typedef {{ code: string, severity: string, message: string }} Condition */
-/** @typedef {{ name: string, stake: string, state: string, conditions?: Condition[] }} Member */
+/** @typedef {{ name: string, stake: string, state: string, conditions?: Condition[], release?: string, protocolVersion?: string }} Member */
+/**
+ * @typedef {object} Upgrade
+ * @property {string} [release]
+ * @property {string} [supportedVersion]
+ * @property {string} [activeVersion]
+ * @property {string} [targetVersion]
+ * @property {string} [supportingStake]
+ * @property {string} [announcedStake]
+ * @property {string} [waitsFor]
+ */
 /**
  * The fields of nalora.v1.GetStatusResponse that the page shows.
  * @typedef {object} Status
@@ -21,6 +31,7 @@
  * @property {Channel[]} [channels]
  * @property {Condition[]} [conditions]
  * @property {Member[]} [members]
+ * @property {Upgrade} [upgrade]
  */
 /**
  * A gateway has neither status nor failure until its first request ends, and after expireStatus.

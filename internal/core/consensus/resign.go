@@ -1,0 +1,28 @@
+package consensus
+
+import "time"
+
+// SetResigned tells the members whether this validator is about to stop. They then skip its terms at once, instead of after a
+// timeout, and choose other relayers. It still votes.
+func (e *Engine) SetResigned(now time.Time, isResigned bool) {
+	if !isResigned {
+		e.resignedAt = time.Time{}
+	} else if e.resignedAt.IsZero() {
+		e.resignedAt = now
+	}
+}
+
+// HasHandedOver reports whether a validator that has resigned can stop: another member leads and the others have had a grace period
+// to fetch what only this one holds, or no other member can lead.
+func (e *Engine) HasHandedOver(now time.Time) bool {
+	epoch := e.epoch
+	if !epoch.isMember() || e.isShortOfActiveStake(now) {
+		return true
+	}
+	for _, index := range epoch.leaderIndexes {
+		if e.canLead(now, index, epoch.view) {
+			return epoch.getLeaderIndex(epoch.view) != epoch.selfIndex && now.Sub(e.resignedAt) >= BaseGracePeriod
+		}
+	}
+	return true
+}
