@@ -11,7 +11,7 @@ WITH_TOOLS = PATH="$(CURDIR)/.tools/bin:$$PATH"
 
 .PHONY: build docs web node tools check test test-sweeps test-model test-external known-issues race \
 	race-build race-core race-packages race-networks mutations client-mutations fuzz lint format cross-compile release \
-	check-generated check-install check-upgrade check-promises clean
+	check-generated check-install check-upgrade check-rolling-upgrade check-promises clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -101,6 +101,7 @@ fuzz:
 
 lint: web/node_modules
 	go vet -tags external ./...
+	go vet -tags version6 ./protocol ./internal/core/... ./internal/verification/simulation
 	GOOS=js GOARCH=wasm go vet ./web/wasm
 	$(GOLANGCI_LINT) run
 	cd benchmarks/cometbft && go vet ./... && $(GOLANGCI_LINT) run
@@ -139,6 +140,9 @@ check-install:
 
 check-upgrade:
 	scripts/check-upgrade
+
+check-rolling-upgrade:
+	scripts/check-rolling-upgrade
 
 # A short pass of the independent checker, which a missed deadline does not fail, and then the checker's own test.
 check-promises: build
