@@ -158,10 +158,12 @@ func (l *upgradeLoad) stopAndCheck() {
 		}
 		waitsByKind[kind] = append(waitsByKind[kind], wait)
 		if wait >= maxTransferWait && !l.t.Failed() {
-			l.t.Errorf("a transfer from shard %d to %d waited %s from %s on", source, destination, wait, transfer.start.Format(time.StampMilli))
+			l.t.Errorf("a transfer from shard %d to %d waited %s from %s on", source, destination, wait,
+				transfer.start.Format(time.StampMilli))
 		}
 	}
-	l.t.Logf("%d transfers; %d starvations of the machine, with which the longest wait was %s", len(l.transfers), len(l.starvations), maxRawWait)
+	l.t.Logf("%d transfers; %d starvations of the machine, with which the longest wait was %s", len(l.transfers), len(l.starvations),
+		maxRawWait)
 	for kind, limit := range map[string]time.Duration{"same-shard": time.Second, "cross-shard": 2 * time.Second} {
 		waits := slices.Sorted(slices.Values(waitsByKind[kind]))
 		l.t.Logf("%s: p50 %s, p99 %s, maximum %s", kind, waits[len(waits)/2], waits[len(waits)*99/100], waits[len(waits)-1])

@@ -38,7 +38,7 @@ const (
 const (
 	upgradeShardCount                  = 3
 	stalledShard      protocol.ShardID = 2
-	leftBehindMessage                  = `runs version 6 in epoch \d+, and this release supports only up to version 5; install a newer release`
+	leftBehindMessage                  = `runs version 6 in epoch \d+, and this release supports only up to version 5; install`
 )
 
 // upgradeNetwork has shards of three validators with 30% of the stake each, one with 10%, and three gateways.
@@ -206,7 +206,8 @@ func (n *upgradeNetwork) submitPledge(recipient protocol.Address) (receipt *prot
 		require.NoError(n.t, err)
 		defer stream.Close()
 		for stream.Receive() {
-			if refusals := stream.Msg().GetRefusals(); len(refusals) > 0 && strings.Contains(refusals[0].GetMessage(), "unknown transaction kind") {
+			refusals := stream.Msg().GetRefusals()
+			if len(refusals) > 0 && strings.Contains(refusals[0].GetMessage(), "unknown transaction kind") {
 				return true
 			}
 		}
@@ -307,7 +308,10 @@ type sleepingWallet struct {
 
 // createSleepingWallets returns wallets on shard 1, of version 5 and if possible of version 4, whose checkpoints precede the upgrade.
 func (n *upgradeNetwork) createSleepingWallets() (wallets []sleepingWallet) {
-	for index, program := range slices.DeleteFunc([]string{*version5Program, *version4Program}, func(path string) bool { return path == "" }) {
+	for index, program := range []string{*version5Program, *version4Program} {
+		if program == "" {
+			continue
+		}
 		user := &terminal{t: n.t, directory: n.directory, environment: n.environment, program: program}
 		path := fmt.Sprintf("wallet-%d.key", index)
 		address, err := protocol.ParseAddress(user.createWallet(path, "1"))

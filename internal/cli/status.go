@@ -167,7 +167,8 @@ func reportShardStatuses(command *cobra.Command, network protocol.NetworkID, sta
 			fmt.Fprintf(table, "%d\t%s\t\t\t\t\t\t\t\t\n", status.Shard, status.State)
 			continue
 		}
-		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%d\t%s\t%d\t%d\t%s\t%d\n", status.Shard, status.State, status.Height, formatAge(status.BlockTime),
+		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%d\t%s\t%d\t%d\t%s\t%d\n", status.Shard, status.State, status.Height,
+			formatAge(status.BlockTime),
 			status.Epoch, status.EpochEndsAt.Format(time.RFC3339), status.MemberCount, status.TotalStake, status.Report.formatVotingShare(),
 			status.ProtocolVersion)
 	}

@@ -29,15 +29,17 @@ type gatewayRelease struct {
 func convertUpgrade(upgrade *api.UpgradeStatus) health.Upgrade {
 	return health.Upgrade{
 		Release: upgrade.GetRelease(), SupportedVersion: upgrade.GetSupportedVersion(), ActiveVersion: upgrade.GetActiveVersion(),
-		TargetVersion: upgrade.GetTargetVersion(), SupportingStake: upgrade.GetSupportingStake(), AnnouncedStake: upgrade.GetAnnouncedStake(),
-		WaitsFor: health.Prerequisite(upgrade.GetWaitsFor()),
+		TargetVersion: upgrade.GetTargetVersion(), SupportingStake: upgrade.GetSupportingStake(),
+		AnnouncedStake: upgrade.GetAnnouncedStake(),
+		WaitsFor:       health.Prerequisite(upgrade.GetWaitsFor()),
 	}
 }
 
 func fetchGatewayReleases(ctx context.Context, connection *client.Client, shard protocol.ShardID) []gatewayRelease {
 	ctx, cancel := context.WithTimeout(ctx, releaseTimeout)
 	defer cancel()
-	gateways := slices.DeleteFunc(slices.Clone(connection.ListGateways()), func(gateway client.Gateway) bool { return gateway.Shard != shard })
+	gateways := slices.DeleteFunc(slices.Clone(connection.ListGateways()),
+		func(gateway client.Gateway) bool { return gateway.Shard != shard })
 	releases := make([]gatewayRelease, len(gateways))
 	var fetches sync.WaitGroup
 	for index, gateway := range gateways {

@@ -82,8 +82,9 @@ func (g *versionGuard) checkVersion(now time.Time) {
 		return
 	}
 	var err error
+	content := fmt.Appendf(nil, versionFileFormat, document.ProtocolVersion, document.Epoch)
 	for _, path := range g.listVersionPaths() {
-		err = errors.Join(err, atomicfile.WriteBytes(path, fmt.Appendf(nil, versionFileFormat, document.ProtocolVersion, document.Epoch), 0o600))
+		err = errors.Join(err, atomicfile.WriteBytes(path, content, 0o600))
 	}
 	if err != nil {
 		g.retryAt = now.Add(versionRetryDelay)

@@ -8,7 +8,8 @@ import (
 
 func addUpgradeGauges(addGauge func(name, help string, labels prometheus.Labels, value float64), upgrade *health.Upgrade) {
 	addGauge("protocol_active_version", "The protocol version that the shard runs.", nil, float64(upgrade.ActiveVersion))
-	addGauge("protocol_target_version", "The version that the union has resolved, or else the active one.", nil, float64(upgrade.TargetVersion))
+	addGauge("protocol_target_version", "The version that the union has resolved, or else the active one.", nil,
+		float64(upgrade.TargetVersion))
 	addGauge("upgrade_supporting_stake", "Stake whose release supports the next version.", nil, float64(upgrade.SupportingStake))
 	addGauge("upgrade_announced_stake", "Stake that has announced the target version in this epoch.", nil, float64(upgrade.AnnouncedStake))
 	for _, prerequisite := range health.Prerequisites {

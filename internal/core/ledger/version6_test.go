@@ -45,6 +45,7 @@ func TestUpgradeUsesANewChannelEntryOnlyAfterBothShardsHaveCertifiedItsVersion(t
 	balance := destination.GetBalance(remote)
 	destination.ReceiveFrom(source) // It ends the source's first epoch.
 	receipt := destination.ReceiveFrom(source).Receipts[0]
-	require.Equal(t, []any{protocol.ReceiptPledged, uint64(77), int64(0)}, []any{receipt.Kind, receipt.Amount, receipt.ComputeBalanceChange()})
+	require.Equal(t, []any{protocol.ReceiptPledged, uint64(77), int64(0)},
+		[]any{receipt.Kind, receipt.Amount, receipt.ComputeBalanceChange()})
 	require.Equal(t, balance, destination.GetBalance(remote))
 }

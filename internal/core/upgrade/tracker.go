@@ -84,7 +84,8 @@ func (t *Tracker) storeStatement(now time.Time, from peer.ID, received *signedSt
 	// A gateway also forwards the statements of gateways that only its sources list.
 	isNeeded := slices.Contains(t.config.ListFollowers(), received.NodeKey) ||
 		(t.listSources != nil && received.NodeKey != t.self && (index >= 0 || len(t.records) < maxStatements))
-	isReplay := now.Sub(received.CreatedAt.Time()).Abs() > maxForwardedAge || (index >= 0 && received.CreatedAt <= t.records[index].CreatedAt)
+	isReplay := now.Sub(received.CreatedAt.Time()).Abs() > maxForwardedAge ||
+		(index >= 0 && received.CreatedAt <= t.records[index].CreatedAt)
 	switch {
 	case !isNeeded || (isForwarded && isReplay):
 	case received.Network != t.config.NetworkID || !received.NodeKey.Verify(codec.Encode(&received.statement), &received.Signature):

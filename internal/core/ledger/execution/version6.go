@@ -16,7 +16,8 @@ func checkTestKind(rules *protocol.Rules, kind protocol.TransactionKind) error {
 	return nil
 }
 
-func (e *execution) applyTestKind(transaction *protocol.Transaction, debit *protocol.Receipt) (_ protocol.RejectionReason, isTestKind bool) {
+func (e *execution) applyTestKind(transaction *protocol.Transaction, debit *protocol.Receipt) (_ protocol.RejectionReason,
+	isTestKind bool) {
 	if transaction.Kind != protocol.KindPledge {
 		return protocol.ReasonNone, false
 	}
