@@ -54,7 +54,7 @@ type processNetwork struct {
 	phoneCount atomic.Int64 // Each phone has a new address.
 }
 
-func startProcessNetwork(b *testing.B, gatewayCoreCount int) *processNetwork {
+func startProcessNetwork(b *testing.B, gatewayCoreCount int, changes ...func(*devnet.Spec)) *processNetwork {
 	supervisor := &devnet.Supervisor{Executable: *executablePath}
 	if supervisor.Executable == "" {
 		supervisor.Executable = filepath.Join(b.TempDir(), "nalora")
@@ -65,6 +65,9 @@ func startProcessNetwork(b *testing.B, gatewayCoreCount int) *processNetwork {
 		ShardCount: 2, ValidatorsPerShard: 4, GatewaysPerShard: 1, EpochDuration: time.Hour,
 	})
 	require.NoError(b, err)
+	for _, change := range changes {
+		change(&spec)
+	}
 	network, err := devnet.New(b.TempDir(), spec)
 	require.NoError(b, err)
 	b.Cleanup(network.Close)

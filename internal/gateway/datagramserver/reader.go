@@ -44,7 +44,7 @@ func (r *reader) run() {
 		hasUnread, requestCount := r.receiveRequests(time.Now()), 0
 		if hasUnread || r.backlog.countArrivals() > 0 {
 			s.config.Limiter.WaitForIdleProcessor(s.ctx, r.index)
-			requestCount = r.startRequests()
+			requestCount = r.startRequests(hasUnread)
 		}
 		switch delay := s.config.Submissions.Cadence.RecordRequests(time.Now(), requestCount); {
 		case hasUnread || r.backlog.countArrivals() > 0:
@@ -95,10 +95,14 @@ func (r *reader) encodeRefusal() []byte {
 	}})
 }
 
-// startRequests handles up to turnStarts new requests. A repeated one counts as a quarter.
-func (r *reader) startRequests() (handledCount int) {
-	now := time.Now()
-	for remaining := float64(turnStarts); remaining > 0 && r.backlog.countArrivals() > 0; handledCount++ {
+// startRequests handles up to turnStarts new requests. A repeated one counts as a quarter. If hasUnread, it serves each source
+// only about once, because the kernel would drop every source's datagrams while a flooding one is served.
+func (r *reader) startRequests(hasUnread bool) (handledCount int) {
+	now, limit := time.Now(), turnStarts
+	if hasUnread {
+		limit = min(limit, len(r.backlog.flows))
+	}
+	for remaining := float64(limit); remaining > 0 && r.backlog.countArrivals() > 0; handledCount++ {
 		if r.server.startArrival(now, r.backlog.takeNext()) {
 			remaining--
 			r.startedCount++
