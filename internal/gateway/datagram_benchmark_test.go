@@ -201,6 +201,7 @@ func (f *phoneFleet) startDatagramFlood(kind string) (stop func()) {
 	const rate, portCount, senderCount, groupCount = 200_000, 64, 4, 50
 	ctx, cancel := context.WithCancel(f.ctx)
 	forged := f.signTransfers(1)[0].AttachSignature(protocol.Signature{1}).Bytes()
+	request := &datagram.Request{Counter: 1, Transfer: &single.TransferRequest{Transaction: forged}}
 	var senders sync.WaitGroup
 	var sentCount atomic.Int64
 	for range senderCount {
@@ -219,7 +220,7 @@ func (f *phoneFleet) startDatagramFlood(kind string) (stop func()) {
 					if packet == nil || kind == "ticket_holder" {
 						var id datagram.ExchangeID
 						cryptorand.Read(id[:])
-						packet, _ = datagram.SealRequest(grant, &id, &datagram.Request{Counter: 1, Transfer: &single.TransferRequest{Transaction: forged}})
+						packet, _ = datagram.SealRequest(grant, &id, request)
 					}
 					if group[index].Buffers = [][]byte{packet}; kind == "ticketless" {
 						packet[1+len(datagram.ExchangeID{})] = 0
@@ -311,7 +312,9 @@ func BenchmarkStalledPhones(b *testing.B) {
 				ctx, cancel := context.WithTimeout(f.ctx, time.Minute)
 				var running sync.WaitGroup
 				watch := &datagram.Watch{Epoch: status.GetHeader().GetEpoch(), Height: status.GetHeader().GetHeight()}
+				finishedAt := make([]time.Time, 3*phoneCount)
 				latencies := schedulePhones(&running, 3*rate, 3*phoneCount, func(index int) bool {
+					defer func() { finishedAt[index] = time.Now() }()
 					if index%3 == 0 {
 						return f.settle(ctx, transfers[index/3])
 					}
@@ -327,7 +330,10 @@ func BenchmarkStalledPhones(b *testing.B) {
 				}
 				resumedAt := time.Now()
 				running.Wait()
-				b.ReportMetric(time.Since(resumedAt).Seconds(), "last-result-s")
+				slices.SortFunc(finishedAt, time.Time.Compare)
+				for name, index := range map[string]int{"first": 0, "p99": len(finishedAt) * 99 / 100, "last": len(finishedAt) - 1} {
+					b.ReportMetric(finishedAt[index].Sub(resumedAt).Seconds(), name+"-result-s")
+				}
 				cancel()
 				stopFlood()
 				require.Less(b, slices.Max(latencies), noResult)

@@ -52,6 +52,13 @@ func newBacklog() *backlog { return &backlog{flows: map[fairshare.Source]*flow{}
 
 func (b *backlog) countArrivals() int { return b.first.Len() + b.deferred.Len() }
 
+func (b *backlog) countSourceArrivals(source fairshare.Source) int {
+	if found := b.flows[source]; found != nil {
+		return found.arrivals.Len()
+	}
+	return 0
+}
+
 func (b *backlog) getAgeList(member *arrival) *list.List {
 	if member.IsDeferred {
 		return &b.deferred

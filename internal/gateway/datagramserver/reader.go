@@ -20,6 +20,8 @@ const (
 	receiveCount = 64
 	// turnStarts is the number of requests that one idle processor admits. Their work is twice what it admits of HTTP.
 	turnStarts = 64
+	// floodingCount is the backlog of one source from which its datagrams are not decrypted, unless it can pay for their refusal.
+	floodingCount = 256
 	// A refused client is asked to wait one second for each request that is refused per started one, within these bounds.
 	minRetryDelay, maxRetryDelay = 500 * time.Millisecond, 10 * time.Second
 )
@@ -62,11 +64,7 @@ func (r *reader) run() {
 func (r *reader) receiveRequests(now time.Time) (hasUnread bool) {
 	maxCount := 0
 	for _, socket := range r.sockets {
-		maxCount = max(maxCount, socket.receivePackets(r.buffers, func(packet []byte, from path) {
-			if opened := r.server.openPacket(now, packet, from); opened != nil {
-				r.backlog.addArrival(now, opened.client.SelectDatagramSource(), opened)
-			}
-		}))
+		maxCount = max(maxCount, socket.receivePackets(r.buffers, func(packet []byte, from path) { r.handlePacket(now, packet, from) }))
 	}
 	elapsed := now.Sub(r.countedAt)
 	decay := math.Exp(-elapsed.Seconds())
@@ -113,28 +111,41 @@ func (r *reader) startRequests(hasUnread bool) (handledCount int) {
 	return handledCount
 }
 
-// openPacket returns nil unless packet is an authentic request that is no replay. It overwrites packet.
-func (s *Server) openPacket(now time.Time, packet []byte, from path) *arrival {
+// handlePacket adds packet to the backlog if it is an authentic request, and no replay. It overwrites packet.
+func (r *reader) handlePacket(now time.Time, packet []byte, from path) {
+	s := r.server
 	sealed, err := datagram.ParseRequest(packet)
 	if err != nil {
 		s.invalidCount.Inc()
-		return nil
+		return
 	}
-	tag := [tagBytes]byte(packet[len(packet)-tagBytes:])
 	keys, session, err := s.config.Keyring.OpenTicket(now, sealed.Ticket)
-	var request *datagram.Request
-	if err == nil {
-		request, err = sealed.Open(&keys.Request)
-	}
-	if err != nil && s.rejections.AllowN(now, 1) {
-		from.sendPackets(datagram.FormatRejection(&sealed.ID))
-	}
-	if err != nil || s.replays.recordTag(tag) {
-		s.invalidCount.Inc()
-		return nil
+	if err != nil {
+		s.rejectPacket(now, &sealed.ID, from)
+		return
 	}
 	client := s.config.Limiter.FindDatagramClient(session.Origin)
-	return &arrival{Request: request, id: sealed.ID, keys: keys, session: session, client: client, from: from}
+	source := client.SelectDatagramSource()
+	if r.backlog.countSourceArrivals(source) >= floodingCount && !client.CanChargeRefusal() {
+		s.droppedCount.Inc()
+		return
+	}
+	tag := [tagBytes]byte(packet[len(packet)-tagBytes:])
+	switch request, err := sealed.Open(&keys.Request); {
+	case err != nil:
+		s.rejectPacket(now, &sealed.ID, from)
+	case s.replays.recordTag(tag):
+		s.invalidCount.Inc()
+	default:
+		added := &arrival{Request: request, id: sealed.ID, keys: keys, session: session, client: client, from: from}
+		r.backlog.addArrival(now, source, added)
+	}
+}
+
+func (s *Server) rejectPacket(now time.Time, id *datagram.ExchangeID, from path) {
+	if s.invalidCount.Inc(); s.rejections.AllowN(now, 1) {
+		from.sendPackets(datagram.FormatRejection(id))
+	}
 }
 
 func (s *Server) newExchange(first *arrival) *exchange {

@@ -26,6 +26,13 @@ func (c *Client) TryChargeRefusal() bool {
 	return true
 }
 
+// CanChargeRefusal reports whether half of the client's budget for refusals was left at its last charge or turn.
+func (c *Client) CanChargeRefusal() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.refusalDebt < maxRefusalDebt/2
+}
+
 // SelectDatagramSource returns the source in whose turn the client's next datagram is served.
 func (c *Client) SelectDatagramSource() fairshare.Source { return c.selectSource(resourceDatagram) }
 
