@@ -59,6 +59,7 @@ linters:
             - github.com/nalora/nalora/internal/storage/atomicfile
             - github.com/nalora/nalora/internal/config/configfile
             - github.com/nalora/nalora/internal/sdk/failover
+            - github.com/nalora/nalora/internal/sdk/dispatch
             - github.com/nalora/nalora/internal/sdk/exchange
             - github.com/nalora/nalora/internal/sdk/fairqueue
             - github.com/nalora/nalora/internal/config/genesis

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -40,7 +39,7 @@ func (g *mockGateway) refuseUntilRead() error {
 
 // delayArchivedResults refuses a request with an archived receipt if it has skip_archive, and otherwise waits for the archive.
 func (g *mockGateway) delayArchivedResults(
-	ctx context.Context, request *api.SubmitRequest, stream *connect.ServerStream[api.SubmitResponse],
+	ctx context.Context, request *api.SubmitRequest, send func(*api.SubmitResponse) error,
 ) (isHandled bool, _ error) {
 	fault := g.getFault()
 	if fault.archiveDelay == 0 {
@@ -58,9 +57,9 @@ func (g *mockGateway) delayArchivedResults(
 		}
 	})
 	if len(skipped.GetIndexes()) > 0 && request.GetSkipArchive() {
-		return true, stream.Send(&api.SubmitResponse{Refusals: []*api.Refusal{skipped, others}})
+		return true, send(&api.SubmitResponse{Refusals: []*api.Refusal{skipped, others}})
 	} else if len(skipped.GetIndexes()) > 0 {
-		g.waitForArchive(ctx, func() { _ = stream.Send(&api.SubmitResponse{}) })
+		g.waitForArchive(ctx, func() { _ = send(&api.SubmitResponse{}) })
 	}
 	return false, nil
 }

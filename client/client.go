@@ -66,9 +66,11 @@ type Client struct {
 	tariffCalls singleflight.Group
 	blockTimes  []atomic.Int64 // By shard: the highest verified protocol.Timestamp of a tariff or balance.
 
-	mutex   sync.Mutex
-	shards  []*shardLanes // Each is nil until its first batch.
-	singles []*transfer   // The pending transfers outside of lanes.
+	shards []atomic.Pointer[shardLanes] // Each is nil until its first batch, and is set under the mutex.
+
+	mutex  sync.Mutex
+	lanes  map[*lane]struct{} // The open ones.
+	single *singleTransfer    // The pending one, or nil. Only a client that cannot batch has several.
 }
 
 // New returns a client. It reads the stored gateway list and contacts no gateway; connections open on first use.
@@ -81,7 +83,7 @@ func New(network *Network, options Options) (*Client, error) {
 	c := &Client{
 		store: options.Checkpoints, options: options, unfinished: unfinishedPayments{byTerms: map[paymentTerms]*paymentProgress{}},
 		tickets: tickets, witnessCount: cmp.Or(options.Witnesses, network.Witnesses),
-		network: network, shards: make([]*shardLanes, shardCount),
+		network: network, shards: make([]atomic.Pointer[shardLanes], shardCount), lanes: map[*lane]struct{}{},
 		tariffs: make([]atomic.Pointer[epochTariff], shardCount), blockTimes: make([]atomic.Int64, shardCount),
 		capacity: semaphore.NewWeighted(int64(cmp.Or(max(0, options.MaxPending), DefaultMaxPending))),
 	}
@@ -112,9 +114,21 @@ func (c *Client) Close() {
 	c.discovery.awaitDownloads(c.ctx, closeWaitTimeout)
 	c.mutex.Lock()
 	c.cancel(ErrClosed)
+	for open := range c.lanes {
+		c.workers.Go(open.closeLane)
+	}
+	clear(c.lanes)
 	c.mutex.Unlock()
 	c.workers.Wait()
 	c.tickets.saveChanges()
+}
+
+// findLanes returns nil unless shard is valid, and the client has sent it a batch.
+func (c *Client) findLanes(shard protocol.ShardID) *shardLanes {
+	if int(shard) >= len(c.shards) {
+		return nil
+	}
+	return c.shards[shard].Load()
 }
 
 // startWorker runs work on a goroutine that Close waits for, and reports false if the client is closed.

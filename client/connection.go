@@ -5,12 +5,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"iter"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/sdk/dispatch"
 	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
@@ -22,6 +24,8 @@ const (
 	maxPreallocatedBytes = 1 << 20
 	// busyRetryDelay is the delay after a refused TLS handshake, or a 429 or 503 response to a plain GET.
 	busyRetryDelay = 500 * time.Millisecond
+	// reuseWindow is the time after a response in which its connection is probably still open.
+	reuseWindow = 15 * time.Second
 )
 
 // The methods and status codes of net/http, which the WebAssembly module does not link.
@@ -42,7 +46,7 @@ type httpRequest struct {
 	contentType  string // Empty sends no header.
 	body         []byte
 	// reportStage, if not nil, selects HTTP/1.1. It gets each later stage that the platform shows.
-	reportStage func(stage)
+	reportStage func(dispatch.Stage)
 	// closesConnection spares the gateway an idle connection that no further request will use.
 	closesConnection bool
 }
@@ -58,26 +62,27 @@ type httpResponse struct {
 // connection is the API client of one gateway. It implements lightclient.Provider, and verifies nothing.
 type connection struct {
 	transport
-	datagramState
-	network     protocol.NetworkID
-	discovery   *discovery
-	bit         uint64       // In transfer.refusedBy. It is unique among the current gateways of its shard.
-	confirmedAt atomic.Int64 // Of the newest response if it announced no newer gateway list, in Unix nanoseconds.
-	clockOffset clockOffset
-	streamErr   atomic.Pointer[error] // Why the newest result stream failed, until one delivers a result.
-	respondedAt atomic.Int64          // Of the newest response, in Unix nanoseconds.
-	source      lightclient.Gateway
-	serviceOnce sync.Once
-	service     api.GatewayServiceClient
+	tickets       *ticketBook
+	watch         atomic.Pointer[stallWatch] // The newest one.
+	resultLatency atomic.Int64               // The time.Duration of the newest single transfer.
+	network       protocol.NetworkID
+	discovery     *discovery
+	confirmedAt   atomic.Int64 // Of the newest response if it announced no newer gateway list, in Unix nanoseconds.
+	clockOffset   clockOffset
+	streamErr     atomic.Pointer[error] // Why the newest result stream failed, until one delivers a result.
+	respondedAt   atomic.Int64          // Of the newest response, in Unix nanoseconds.
+	source        lightclient.Gateway
+	serviceOnce   sync.Once
+	service       api.GatewayServiceClient
 }
 
-func (c *Client) newConnection(gateway Gateway, bit uint64) *connection {
+func (c *Client) newConnection(gateway Gateway) *connection {
 	gateway.URL = strings.TrimSuffix(gateway.URL, "/")
 	opened := &connection{
 		transport: transport{
 			clientCtx: c.ctx, gateway: gateway, dial: c.options.DialGateway, tlsConfig: c.options.TLSConfig, refusals: &c.refusals,
 		},
-		network: c.network.ID, discovery: &c.discovery, bit: bit, datagramState: datagramState{tickets: c.tickets},
+		network: c.network.ID, discovery: &c.discovery, tickets: c.tickets,
 	}
 	opened.source = lightclient.Gateway{Name: gateway.URL, Operator: gateway.Operator, Shard: gateway.Shard, Provider: opened}
 	return opened
@@ -87,11 +92,22 @@ func (c *Client) newConnection(gateway Gateway, bit uint64) *connection {
 // It returns 0 if none has been reached.
 func findShortestRoundTrip(gateways []*connection) (shortest time.Duration) {
 	for _, gateway := range gateways {
-		if measured := gateway.getRoundTripTime(); measured > 0 && (shortest == 0 || measured < shortest) {
+		if measured := gateway.GetRoundTripTime(); measured > 0 && (shortest == 0 || measured < shortest) {
 			shortest = measured
 		}
 	}
 	return shortest
+}
+
+// GetOperator implements dispatch.Gateway.
+func (n *connection) GetOperator() string { return n.gateway.Operator }
+
+// GetHistory implements dispatch.Gateway.
+func (n *connection) GetHistory(now time.Time) dispatch.History {
+	return dispatch.History{
+		IsFailing: !n.GetHealth().GetRetryTime().IsZero(), IsConnected: now.Sub(time.Unix(0, n.respondedAt.Load())) < reuseWindow,
+		Latency: time.Duration(n.resultLatency.Load()),
+	}
 }
 
 // GetHealth implements failover.Endpoint.
@@ -199,4 +215,24 @@ func (n *connection) FetchAccount(
 func (n *connection) FetchPeerCommittee(ctx context.Context, peer protocol.ShardID) (*protocol.PeerCommitteeProof, error) {
 	response, err := n.getService().GetPeerCommittee(ctx, &api.GetPeerCommitteeRequest{PeerShard: uint32(peer)})
 	return decodeResponse[protocol.PeerCommitteeProof](response.GetPeerCommitteeProof(), err)
+}
+
+// listMessages yields the messages of a stream, or the error with which it failed to open, and closes
+// it. *M must be assignable to T.
+func listMessages[T, M any](stream *api.ServerStream[M], err error) iter.Seq2[T, error] {
+	return func(yield func(T, error) bool) {
+		if err == nil {
+			defer func() { _ = stream.Close() }()
+			for stream.Receive() {
+				if message, _ := any(stream.Msg()).(T); !yield(message, nil) {
+					return
+				}
+			}
+			err = stream.Err()
+		}
+		if err != nil {
+			var none T
+			yield(none, convertError(err))
+		}
+	}
 }

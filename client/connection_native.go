@@ -17,6 +17,7 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/api/datagram"
+	"github.com/nalora/nalora/internal/sdk/dispatch"
 	"github.com/nalora/nalora/lightclient"
 )
 
@@ -61,7 +62,7 @@ func (n *connection) sendThrough(roundTrip func(*http.Request) (*http.Response, 
 		_ = response.Body.Close() // The error page is not read.
 		return nil, err
 	}
-	if asksForGrant {
+	if asksForGrant && (response.TLS == nil || response.TLS.Version >= tls.VersionTLS13) {
 		if grant, err := datagram.ParseGrant(response.Header.Get(datagram.GrantHeader)); err == nil {
 			n.recordGrant(grant, false)
 		}
@@ -73,8 +74,8 @@ func (n *connection) sendThrough(roundTrip func(*http.Request) (*http.Response, 
 func (n *connection) sendRequest(ctx context.Context, request httpRequest) (*httpResponse, error) {
 	if request.reportStage != nil {
 		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-			TLSHandshakeStart: func() { request.reportStage(stageHandshaking) },
-			GotConn:           func(httptrace.GotConnInfo) { request.reportStage(stageWaiting) },
+			TLSHandshakeStart: func() { request.reportStage(dispatch.StageHandshaking) },
+			GotConn:           func(httptrace.GotConnInfo) { request.reportStage(dispatch.StageWaiting) },
 		})
 	}
 	converted, err := http.NewRequestWithContext(ctx, request.method, n.gateway.URL+request.path, bytes.NewReader(request.body))

@@ -7,14 +7,16 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"net/url"
 	"strconv"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/nalora/nalora/api/datagram"
 	"github.com/nalora/nalora/api/single"
+	"github.com/nalora/nalora/internal/sdk/dispatch"
 	"github.com/nalora/nalora/internal/sdk/exchange"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -29,14 +31,8 @@ func dialUDP(ctx context.Context, _ Gateway, address string) (net.Conn, error) {
 	return new(net.Dialer).DialContext(ctx, "udp", address)
 }
 
-// datagramState is the part of a connection that only a native client has.
-type datagramState struct {
-	tickets *ticketBook
-	watch   atomic.Pointer[noticeWatch] // The newest one.
-}
-
-// canUseDatagrams reports whether the client has a ticket for the gateway, and has not found it unreachable over UDP.
-func (n *connection) canUseDatagrams(now time.Time) bool {
+// HasTicket reports whether the client has a ticket for the gateway, and has not found it unreachable over UDP.
+func (n *connection) HasTicket(now time.Time) bool {
 	record := n.tickets.getRecord(n.gateway)
 	n.roundTripTime.CompareAndSwap(0, int64(record.roundTripMicros)*int64(time.Microsecond))
 	return record.hasGrant(now) && !record.isBlocked(now)
@@ -45,14 +41,18 @@ func (n *connection) canUseDatagrams(now time.Time) bool {
 // needsGrant reports whether an HTTPS request should ask for a ticket. That costs nothing, so one is replaced long before it expires.
 func (n *connection) needsGrant(now time.Time) bool {
 	const renewalAge = 24 * time.Hour
-	return n.tickets != nil && n.tickets.dial != nil && now.Sub(n.tickets.getRecord(n.gateway).issuedAt.Time()).Abs() >= renewalAge
+	if n.tickets == nil || n.tickets.dial == nil {
+		return false
+	}
+	record := n.tickets.getRecord(n.gateway)
+	return record.isRejected || !record.hasGrant(now) || now.Sub(record.issuedAt.Time()).Abs() >= renewalAge
 }
 
 // recordGrant stores a grant. isReply means that it has arrived in a datagram.
 func (n *connection) recordGrant(grant *datagram.Grant, isReply bool) {
 	n.tickets.updateRecord(n.gateway, func(record *ticketRecord) {
-		record.grant, record.issuedAt = *grant, protocol.NewTimestamp(time.Now())
-		if record.roundTripMicros = uint64(n.getRoundTripTime().Microseconds()); isReply {
+		record.grant, record.issuedAt, record.isRejected = *grant, protocol.NewTimestamp(time.Now()), false
+		if record.roundTripMicros = uint64(n.GetRoundTripTime().Microseconds()); isReply {
 			record.failureCount = 0
 		}
 	})
@@ -67,17 +67,18 @@ func (n *connection) recordDatagramFailure(now time.Time) {
 	})
 }
 
-// datagramSource runs an exchange.Exchange on a socket of its own, on the goroutine of its reader.
+// datagramSource runs an exchange.Exchange on a socket of its own. Its reader receives, and a timer sends while the reader waits.
 type datagramSource struct {
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
-	gateway  *connection
-	socket   net.Conn
+	gateway      *connection
+	socket       net.Conn
+	openedAt     time.Time
+	messages     [][]byte
+	stopWatching func() bool
+
+	mutex    sync.Mutex
 	exchange *exchange.Exchange
-	packets  chan []byte
-	polls    <-chan struct{} // A value makes a request due. It can be nil.
-	openedAt time.Time
-	messages [][]byte
+	timer    *time.Timer
+	err      error // Why the socket is closed.
 }
 
 func (n *connection) findDatagramAddress(grant *datagram.Grant) (string, error) {
@@ -92,81 +93,82 @@ func (n *connection) findDatagramAddress(grant *datagram.Grant) (string, error) 
 	return net.JoinHostPort(parsed.Hostname(), port), nil
 }
 
-// openExchange returns with the first reply. After an error the caller can use HTTPS instead.
+// openExchange returns with the first reply, which timeout bounds unless it is 0. After an error the caller can use HTTPS instead.
+// That is an unreachableError if the gateway has not replied.
 func (n *connection) openExchange(
-	ctx context.Context, request datagram.Request, timeout <-chan time.Time,
+	ctx context.Context, request datagram.Request, timeout time.Duration,
 ) (*datagramSource, *datagram.Reply, error) {
 	grant := n.tickets.getRecord(n.gateway).grant
 	address, err := n.findDatagramAddress(&grant)
 	if err != nil {
 		return nil, nil, err
 	}
-	s := &datagramSource{gateway: n, packets: make(chan []byte), openedAt: time.Now()}
+	s := &datagramSource{gateway: n, openedAt: time.Now(), exchange: exchange.New(grant, request, n.GetRoundTripTime())}
 	if s.socket, err = n.tickets.dial(ctx, n.gateway, address); err != nil {
 		return nil, nil, err
 	}
-	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	s.exchange = exchange.New(grant, request, n.getRoundTripTime())
-	go s.receivePackets()
-	reply, err := s.readReply(timeout)
-	switch {
-	case err == nil:
-		return s, reply, nil
-	case errors.Is(err, datagram.ErrRejected):
-		n.tickets.updateRecord(n.gateway, func(record *ticketRecord) { record.grant, record.issuedAt = datagram.Grant{}, 0 })
-	case ctx.Err() == nil && !errors.Is(err, datagram.ErrTooLarge):
-		n.recordDatagramFailure(time.Now())
+	s.timer = time.AfterFunc(math.MaxInt64, func() { s.update(func(time.Time) {}) })
+	s.stopWatching = context.AfterFunc(ctx, func() { _ = s.fail(context.Cause(ctx)) })
+	if timeout > 0 {
+		defer time.AfterFunc(timeout, func() { _ = s.fail(unreachableError{exchange.ErrTimeout}) }).Stop()
 	}
-	s.Close()
+	reply, err := s.readReply()
+	if err == nil {
+		return s, reply, nil
+	}
+	if s.Close(); errors.Is(err, datagram.ErrRejected) {
+		// Anyone on the path can forge a rejection, so the ticket stays until the fallback has replaced it.
+		n.tickets.updateRecord(n.gateway, func(record *ticketRecord) { record.isRejected = true })
+	}
 	return nil, nil, err
 }
 
-func (s *datagramSource) receivePackets() {
-	for {
-		packet := make([]byte, datagram.PacketBytes)
-		count, err := s.socket.Read(packet)
-		if err != nil {
-			s.cancel(unreachableError{err})
-			return
+// fail closes the socket, and returns the first cause.
+func (s *datagramSource) fail(cause error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err == nil {
+		s.err = cause
+		s.timer.Stop()
+		_ = s.socket.Close() // It holds no data.
+	}
+	return s.err
+}
+
+// update calls change under the mutex, and sends the request if it is due.
+func (s *datagramSource) update(change func(now time.Time)) {
+	s.mutex.Lock()
+	now, err := time.Now(), s.err
+	if change(now); err == nil && !s.exchange.IsDone() {
+		var packet []byte
+		if packet, err = s.exchange.Tick(now); packet != nil {
+			_, err = s.socket.Write(packet)
 		}
-		select {
-		case s.packets <- packet[:count]:
-		case <-s.ctx.Done():
-			return
-		}
+		s.timer.Reset(s.exchange.GetDeadline().Sub(now))
+	}
+	if s.mutex.Unlock(); err != nil && !errors.Is(err, datagram.ErrTooLarge) {
+		err = unreachableError{err}
+	}
+	if err != nil {
+		_ = s.fail(err) // The reader gets it.
 	}
 }
 
-// readReply sends the requests that become due until a reply arrives. timeout can be nil.
-func (s *datagramSource) readReply(timeout <-chan time.Time) (*datagram.Reply, error) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		packet, err := s.exchange.Tick(time.Now())
-		if err == nil && packet != nil {
-			_, err = s.socket.Write(packet)
+// readReply sends the requests that become due until a reply arrives.
+func (s *datagramSource) readReply() (reply *datagram.Reply, err error) {
+	defer s.timer.Stop()
+	for s.update(func(time.Time) {}); reply == nil && err == nil; {
+		packet := make([]byte, datagram.PacketBytes)
+		count, readErr := s.socket.Read(packet)
+		if readErr != nil {
+			return nil, s.fail(unreachableError{readErr})
 		}
-		if err != nil {
-			return nil, unreachableError{err}
-		}
-		timer.Reset(time.Until(s.exchange.GetDeadline()))
-		select {
-		case <-s.ctx.Done():
-			return nil, context.Cause(s.ctx)
-		case <-timeout:
-			return nil, exchange.ErrTimeout
-		case <-timer.C:
-		case <-s.polls:
-			s.exchange.Poll(time.Now())
-		case packet := <-s.packets:
-			if reply, err := s.exchange.HandlePacket(time.Now(), packet); err != nil {
-				return nil, err
-			} else if reply != nil {
-				s.recordReply(reply)
-				return reply, nil
-			}
-		}
+		s.update(func(now time.Time) { reply, err = s.exchange.HandlePacket(now, packet[:count]) })
 	}
+	if err == nil {
+		s.recordReply(reply)
+	}
+	return reply, err
 }
 
 // recordReply does for a reply what connection.recordResponse does for the headers of a response.
@@ -176,9 +178,6 @@ func (s *datagramSource) recordReply(reply *datagram.Reply) {
 	n.discovery.recordAnnouncement(n, strconv.FormatUint(reply.ListSequence, 10))
 	n.clockOffset.recordTime(reply.Time.Time(), s.openedAt, time.Now())
 	s.messages = append(s.messages, reply.Messages...)
-	if packet, _ := s.exchange.Tick(time.Now()); packet != nil { // A token must not wait for the verification of the reply.
-		_, _ = s.socket.Write(packet) // It is repeated like a lost one.
-	}
 }
 
 // ReadMessage implements messageSource.
@@ -187,7 +186,7 @@ func (s *datagramSource) ReadMessage() (*single.Message, error) {
 		if s.exchange.IsDone() {
 			return nil, io.EOF
 		}
-		if _, err := s.readReply(nil); err != nil {
+		if _, err := s.readReply(); err != nil {
 			return nil, err
 		}
 	}
@@ -198,45 +197,70 @@ func (s *datagramSource) ReadMessage() (*single.Message, error) {
 
 // Close implements messageSource.
 func (s *datagramSource) Close() {
-	s.cancel(nil)
-	_ = s.socket.Close() // It holds no data.
+	s.stopWatching()
+	_ = s.fail(net.ErrClosed)
 }
 
-// openDatagrams returns nil if the attempt must use HTTPS.
-func (a *singleAttempt) openDatagrams(ctx context.Context) messageSource {
-	source, _, err := a.gateway.openExchange(ctx, a.buildDatagramRequest(), nil)
-	if err != nil {
-		return nil
+func (a *singleAttempt) openDatagrams(ctx context.Context) (messageSource, error) {
+	source, _, err := a.gateway.openExchange(ctx, a.buildDatagramRequest(), 0)
+	if err == nil {
+		a.owner.update(a.HandleConfirmation)
 	}
-	a.sendEvent(singleEvent{stage: stageWaiting, hasDatagrams: true})
-	return source
+	return source, err
 }
 
 func (a *singleAttempt) buildDatagramRequest() datagram.Request {
 	if a.debit != nil {
-		return datagram.Request{Credit: new(single.NewCreditQuery(a.debit))}
+		return datagram.Request{Credit: new(single.NewCreditQuery(a.debit)), IsDeferred: a.IsDeferred}
 	}
-	return datagram.Request{Transfer: a.buildTransferRequest()}
+	return datagram.Request{Transfer: a.buildTransferRequest(), IsDeferred: a.IsDeferred}
 }
 
 // holdByDatagrams follows a verified stall report. It replaces an HTTPS request by an exchange if it can, because a connection that
 // waits costs the gateway twenty times the memory.
 func (a *singleAttempt) holdByDatagrams(ctx context.Context, proof *protocol.StallProof, expiresAt time.Time) (isHeld bool) {
 	source, isHeld := a.source.(*datagramSource)
-	if !isHeld && !a.hasTriedDatagrams && a.gateway.canUseDatagrams(time.Now()) {
+	if !isHeld && !a.hasTriedDatagrams && a.gateway.HasTicket(time.Now()) {
 		request := a.buildDatagramRequest()
 		request.StalledEpoch, a.hasTriedDatagrams = proof.Epoch+1, true
-		moved, reply, err := a.gateway.openExchange(ctx, request, time.After(moveTimeout+2*a.gateway.getRoundTripTime()))
+		moved, reply, err := a.gateway.openExchange(ctx, request, moveTimeout+2*a.gateway.GetRoundTripTime())
 		if source = moved; err == nil {
 			if reply.Stage == datagram.StageWaiting { // It repeats the report.
 				source.messages = nil
 			}
 			a.source.Close()
 			a.source, isHeld = source, true
+		} else if _, isUnreachable := errors.AsType[unreachableError](err); isUnreachable {
+			a.gateway.recordDatagramFailure(time.Now())
 		}
 	}
 	if isHeld {
-		source.exchange.RecordStall(time.Now(), proof.Epoch, expiresAt)
+		source.update(func(now time.Time) { source.exchange.RecordStall(now, proof.Epoch, expiresAt) })
 	}
 	return isHeld
+}
+
+// watchByDatagrams returns nil unless the gateway pushes its notice. It needs a handshake if the client has no ticket.
+func (n *connection) watchByDatagrams(ctx context.Context, watch *stallWatch) *single.Notice {
+	if record := n.tickets.getRecord(n.gateway); !record.hasGrant(time.Now()) && !record.isBlocked(time.Now()) {
+		request := httpRequest{method: methodPost, path: datagram.GrantPath, reportStage: func(dispatch.Stage) {}, closesConnection: true}
+		if response, err := n.sendRequest(ctx, request); err == nil {
+			_ = response.body.Close() // The grant is in the header.
+		}
+	}
+	if !n.HasTicket(time.Now()) {
+		return nil
+	}
+	source, reply, err := n.openExchange(ctx, datagram.Request{Watch: &datagram.Watch{Epoch: watch.epoch, Height: watch.height}}, 0)
+	if err != nil {
+		return nil
+	}
+	defer source.Close()
+	watch.poll.Store(new(func() { source.update(source.exchange.Poll) }))
+	for reply.Stage != datagram.StageFinal {
+		if reply, err = source.readReply(); err != nil {
+			return nil
+		}
+	}
+	return reply.Notice
 }

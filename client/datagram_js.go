@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -11,29 +13,23 @@ import (
 type (
 	dialDatagramFunc = func()
 	ticketBook       struct{}
-	datagramState    struct{ tickets *ticketBook }
 )
 
 func newTicketBook(protocol.NetworkID, *Options) *ticketBook { return nil }
 
 func (*ticketBook) saveChanges() {}
 
-func (*connection) canUseDatagrams(time.Time) bool { return false }
+// HasTicket implements dispatch.Gateway.
+func (*connection) HasTicket(time.Time) bool { return false }
 
 func (*connection) recordDatagramFailure(time.Time) {}
 
-func (*connection) awaitNotice(context.Context, *Client, *protocol.StallProof) (hasResumed, isAnswered bool) {
-	return false, false
-}
+func (*connection) watchByDatagrams(context.Context, *stallWatch) *single.Notice { return nil }
 
-func (*connection) awaitClosingHash(context.Context, protocol.ShardID, uint64) *protocol.Hash {
-	return nil
+func (*singleAttempt) openDatagrams(context.Context) (messageSource, error) {
+	return nil, errors.ErrUnsupported
 }
-
-func (*singleAttempt) openDatagrams(context.Context) messageSource { return nil }
 
 func (*singleAttempt) holdByDatagrams(context.Context, *protocol.StallProof, time.Time) bool {
 	return false
 }
-
-func (*singleTransfer) askWitnesses(time.Time, *connection, *protocol.StallProof) {}

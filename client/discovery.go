@@ -189,12 +189,14 @@ func (d *discovery) awaitDownloads(ctx context.Context, timeout time.Duration) {
 	}
 }
 
-func awaitClosed(ctx context.Context, done <-chan struct{}, timeout time.Duration) {
+func awaitClosed(ctx context.Context, done <-chan struct{}, timeout time.Duration) (isClosed bool) {
 	select {
 	case <-done:
+		return true
 	case <-ctx.Done():
 	case <-time.After(timeout):
 	}
+	return false
 }
 
 // isResponding reports whether a gateway has announced no newer list during the last waited, or may still be about to.

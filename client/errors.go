@@ -20,6 +20,8 @@ var (
 	ErrUnknownSequence = errors.New("unknown sequence number")
 )
 
+var errNoProgress = errors.New("no verified result within the timeout")
+
 // unreachableError is the failure of a request to which the gateway sent no response.
 type unreachableError struct{ error }
 

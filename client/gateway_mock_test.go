@@ -60,6 +60,7 @@ type gatewayFault struct {
 	archiveDelay        time.Duration
 	censoredNonce       uint64 // If not 0, a transaction with this nonce gets no result, and does not enter the pool.
 	refusesWatches      bool
+	isHalfDuplex        bool      // Responds to Exchange only after the end of its requests, as some proxies do.
 	claimsResumption    bool      // Responds to a watch at once, with status 200.
 	claimsArchive       bool      // Refuses every element of a request with skip_archive, and withholds the results of any other.
 	keyLink             *mockLink // If not nil, it carries each page of payment keys.
@@ -80,7 +81,8 @@ type mockGateway struct {
 	openRequestCount atomic.Int64
 	requestCount     atomic.Int64 // Like openRequestCount, it excludes watches.
 	watchCount       atomic.Int64
-	streamCount      atomic.Int64
+	streamCount      atomic.Int64 // Each request of an exchange counts as one.
+	exchangeCount    atomic.Int64
 	streamTimes      []time.Time  // The lock of shard guards it.
 	elementCount     atomic.Int64 // In all requests for result streams.
 	list             atomic.Pointer[protocol.GatewayList]
@@ -107,7 +109,7 @@ func (g *mockGateway) newHandler() http.Handler {
 		writer.Header().Set("Date", time.Now().Add(g.getFault().dateOffset).UTC().Format(http.TimeFormat))
 		sequence := strconv.FormatUint(g.list.Load().GetSequence(), 10)
 		writer.Header().Set(protocol.GatewayListHTTPHeader, cmp.Or(g.getFault().announcement, sequence))
-		if g.getFault().isPaused {
+		if g.getFault().isPaused || g.getFault().isHalfDuplex && request.URL.Path == api.GatewayServiceExchangeProcedure {
 			_, _ = io.Copy(io.Discard, request.Body) // An HTTP/1.1 server notices a disconnection only after the body.
 			<-request.Context().Done()
 			return
@@ -203,11 +205,15 @@ func (g *mockGateway) proveElements(height uint64, elements map[uint64][]uint32)
 }
 
 func (g *mockGateway) Submit(ctx context.Context, request *api.SubmitRequest, stream *connect.ServerStream[api.SubmitResponse]) error {
-	if isHandled, err := g.delayArchivedResults(ctx, request, stream); isHandled {
+	return g.serveSubmission(ctx, request, stream.Send)
+}
+
+func (g *mockGateway) serveSubmission(ctx context.Context, request *api.SubmitRequest, send func(*api.SubmitResponse) error) error {
+	if isHandled, err := g.delayArchivedResults(ctx, request, send); isHandled {
 		return err
 	}
 	return g.submitTransactions(ctx, request.GetTransactions(), func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
-		return stream.Send(&api.SubmitResponse{Refusals: refusals, Results: results})
+		return send(&api.SubmitResponse{Refusals: refusals, Results: results})
 	})
 }
 
@@ -257,10 +263,16 @@ func (g *mockGateway) submitTransactions(
 func (g *mockGateway) WatchCredits(
 	ctx context.Context, request *api.WatchCreditsRequest, stream *connect.ServerStream[api.WatchCreditsResponse],
 ) error {
-	return g.streamResults(ctx, len(request.GetCredits()), func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
+	return g.watchCredits(ctx, request.GetCredits(), func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
 		return stream.Send(&api.WatchCreditsResponse{Refusals: refusals, Results: results})
-	}, func(index uint32) (receiptLocation, *api.Refusal) {
-		return g.shard.byID[protocol.Hash(request.GetCredits()[index].GetTransactionId())], nil
+	})
+}
+
+func (g *mockGateway) watchCredits(
+	ctx context.Context, queries []*api.CreditQuery, send func([]*api.Refusal, []*api.ProvenReceipts) error,
+) error {
+	return g.streamResults(ctx, len(queries), send, func(index uint32) (receiptLocation, *api.Refusal) {
+		return g.shard.byID[protocol.Hash(queries[index].GetTransactionId())], nil
 	})
 }
 

@@ -1,9 +1,9 @@
 package client
 
 import (
-	"math/bits"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
@@ -11,9 +11,8 @@ import (
 
 // gatewaySet holds the connections to the gateways that a client uses. It is immutable.
 type gatewaySet struct {
-	all      []*connection
-	byShard  [][]*connection
-	replaced chan struct{} // Closed when another set replaces this one.
+	all     []*connection
+	byShard [][]*connection
 }
 
 func (s *gatewaySet) findConnection(gateway Gateway) *connection {
@@ -26,23 +25,15 @@ func (s *gatewaySet) findConnection(gateway Gateway) *connection {
 	return nil
 }
 
-// newGatewaySet keeps the connections of previous, which can be nil, with their bits and their health.
+// newGatewaySet keeps the connections of previous, which can be nil, with their health.
 func (c *Client) newGatewaySet(gateways []Gateway, previous *gatewaySet) *gatewaySet {
-	set := &gatewaySet{
-		all: make([]*connection, len(gateways)), byShard: make([][]*connection, len(c.shards)), replaced: make(chan struct{}),
-	}
-	usedBits := make([]uint64, len(c.shards))
-	if previous != nil {
-		for index, gateway := range gateways {
-			if set.all[index] = previous.findConnection(gateway); set.all[index] != nil {
-				usedBits[gateway.Shard] |= set.all[index].bit
-			}
-		}
-	}
+	set := &gatewaySet{all: make([]*connection, len(gateways)), byShard: make([][]*connection, len(c.shards))}
 	for index, gateway := range gateways {
+		if previous != nil {
+			set.all[index] = previous.findConnection(gateway)
+		}
 		if set.all[index] == nil {
-			set.all[index] = c.newConnection(gateway, 1<<bits.TrailingZeros64(^usedBits[gateway.Shard]))
-			usedBits[gateway.Shard] |= set.all[index].bit
+			set.all[index] = c.newConnection(gateway)
 		}
 		set.byShard[gateway.Shard] = append(set.byShard[gateway.Shard], set.all[index])
 	}
@@ -55,7 +46,11 @@ func (c *Client) replaceGateways(gateways []Gateway) {
 	if set := c.newGatewaySet(gateways, previous); !slices.Equal(set.all, previous.all) {
 		_ = c.verifier.SetGateways(listSources(set.all)) // It fails only for an invalid shard.
 		c.gateways.Store(set)
-		close(previous.replaced)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		for open := range c.lanes {
+			c.workers.Go(func() { open.update(func(now time.Time) { open.machine.SetGateways(now, open.listGateways()) }) })
+		}
 	}
 }
 

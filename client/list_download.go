@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/sdk/dispatch"
 	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
@@ -27,7 +28,7 @@ func (d *discovery) fetchList(ctx context.Context, source *connection) (*protoco
 	previous := d.list.Load()
 	path := fmt.Sprintf("%s?after=%d", d.listPath, previous.GetSequence())
 	// reportStage selects HTTP/1.1, so that this concurrent request does not move the client's others to HTTP/2.
-	response, err := source.sendRequest(ctx, httpRequest{method: methodGet, path: path, reportStage: func(stage) {}})
+	response, err := source.sendRequest(ctx, httpRequest{method: methodGet, path: path, reportStage: func(dispatch.Stage) {}})
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,9 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
+// A step that an outage has failed is repeated after a delay that doubles within these bounds.
+const minRetryDelay, maxRetryDelay = 50 * time.Millisecond, 500 * time.Millisecond
+
 // settlement signs one payment as often as it takes to learn its result. That is always safe: each signing
 // has the same key or nonce and a true point, so the ledger executes at most one. One goroutine owns it at a time.
 type settlement struct {

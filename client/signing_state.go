@@ -60,7 +60,7 @@ func (a *Account) saveSigningState(receipt *protocol.Receipt) {
 	}
 	store, isSupported := a.client.store.(SigningStore)
 	if isSupported && receipt.Kind == protocol.ReceiptDebit && !receipt.PaymentKey.IsZero() &&
-		!a.client.hasLanes(a.config.Address.Shard) {
+		a.client.findLanes(a.config.Address.Shard) == nil {
 		state.KeyCount, _ = a.keys.getCount()
 		store.SaveSigningState(a.client.network.ID, a.config.Address, state)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -114,7 +115,7 @@ func (g *mockGateway) serveTransfer(writer http.ResponseWriter, request *http.Re
 	}
 }
 
-// serveWatch takes the gateway's resultDelay and witnessDelay for its backlog.
+// serveWatch takes the gateway's resultDelay for its backlog.
 func (g *mockGateway) serveWatch(writer http.ResponseWriter, request *http.Request) {
 	g.watchCount.Add(1)
 	ctx, fault := request.Context(), g.getFault()
@@ -128,7 +129,13 @@ func (g *mockGateway) serveWatch(writer http.ResponseWriter, request *http.Reque
 			return
 		}
 	}
-	failover.Sleep(ctx, time.Second+fault.resultDelay+fault.witnessDelay)
+	notice := &single.Notice{DelayMillis: uint64((time.Second + fault.resultDelay).Milliseconds())}
+	epoch, _ := strconv.ParseUint(request.URL.Query().Get(single.WatchEpochParameter), 10, 64)
+	failover.Sleep(ctx, blockInterval) // The first block after the stall has then closed an overdue epoch.
+	if hash, err := g.shard.FetchClosingHash(ctx, g.shard.Chain.Shard, epoch); err == nil {
+		notice.ClosingHash = &hash
+	}
+	_, _ = writer.Write(codec.Encode(notice))
 }
 
 func (g *mockGateway) serveCredits(writer http.ResponseWriter, request *http.Request) {

@@ -30,7 +30,21 @@ func TestPhoneInABacklogRarelyHedgesAfterItsProofHasExpired(t *testing.T) {
 	})
 }
 
-func TestStallPastTheEndOfAnEpochCostsOnlyTheWitnessesInTheirTurn(t *testing.T) {
+func TestResultAfterAStallPastTheEndOfAnEpochCausesNoRequest(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{EpochDuration: time.Minute}, func(t *testing.T, n *mockNetwork) {
+		const stall = 70 * time.Second
+		wallet := n.newPhone()
+		wallet.settlePayment(0)
+		time.Sleep(55 * time.Second)
+		n.shards[0].setFaults(&gatewayFault{reportInterval: single.StallReportInterval, witnessDelay: 25 * time.Second})
+		n.shards[0].stallFor(stall)
+		_, cost := wallet.settlePayment(0)
+		require.Equal(t, []int64{1 + 2, 1}, []int64{cost.dialCount, cost.requestCount}) // Two dials are the watches.
+		require.Less(t, cost.duration, stall+4*blockInterval)
+	})
+}
+
+func TestUnwatchedStallPastTheEndOfAnEpochCostsOnlyTheWitnessesInTheirTurn(t *testing.T) {
 	for name, test := range map[string]struct{ stall, requestedDelay, expectedDelay time.Duration }{
 		"requested delay":              {70 * time.Second, 25 * time.Second, 25 * time.Second},
 		"longer than any gateway's":    {70 * time.Second, time.Hour, 45 * time.Second},
@@ -41,10 +55,13 @@ func TestStallPastTheEndOfAnEpochCostsOnlyTheWitnessesInTheirTurn(t *testing.T) 
 				wallet := n.newPhone()
 				wallet.settlePayment(0)
 				time.Sleep(55 * time.Second)
-				n.shards[0].setFaults(&gatewayFault{reportInterval: single.StallReportInterval, witnessDelay: test.requestedDelay})
+				n.shards[0].setFaults(&gatewayFault{
+					reportInterval: single.StallReportInterval, witnessDelay: test.requestedDelay, refusesWatches: true,
+				})
 				n.shards[0].stallFor(test.stall)
 				_, cost := wallet.settlePayment(0)
-				require.Equal(t, []int64{1 + 2 + 1, 1 + 2}, []int64{cost.dialCount, cost.requestCount}) // One dial is the watch.
+				require.EqualValues(t, 1+2, cost.requestCount)
+				require.LessOrEqual(t, cost.dialCount, int64(1+2+2)) // Two dials are the watches.
 				require.InDelta(t, test.stall+test.expectedDelay, cost.duration, float64(time.Second))
 			})
 		})

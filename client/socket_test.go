@@ -44,3 +44,13 @@ func TestSecondFlightWaitsBrieflyForTheFirstRequest(t *testing.T) {
 		})
 	}
 }
+
+func TestDelayAfterARefusedHandshakeDoublesUpToItsBound(t *testing.T) {
+	var backoff refusalBackoff
+	for _, doublingCount := range []int{0, 1, 2, 3, 4, 4} {
+		minDelay, previousCount := busyRetryDelay<<doublingCount, backoff.count.Load()
+		for range 3 { // Concurrent requests.
+			require.InDelta(t, minDelay+minDelay/8, backoff.recordRefusal(previousCount), float64(minDelay/8))
+		}
+	}
+}

@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/sdk/dispatch"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/signature"
 )
 
 // Status is what is known about a payment.
@@ -77,20 +80,28 @@ type Submission struct {
 	operations     *operationLog // Nil if a receipt holds the transaction's whole content.
 }
 
-// transfer is a pending Submission. One queue or one attempt owns it at a time.
+// transfer is a pending Submission in one lane.
 type transfer struct {
 	Submission
-	transferState
+	state dispatch.Transfer
 }
 
-// transferState is what the gateways of one shard have reported.
-type transferState struct {
-	debit      *protocol.Receipt
-	refusal    *RefusalError // The newest one.
-	refusedBy  uint64        // A bit for each gateway that refused it without a retry delay.
-	hasWaited  bool          // All gateways have deferred it once, so each further refusal is followed by its delay.
-	deferredBy uint64        // A bit for each gateway that refused it with a retry delay in the current round.
-	isExposed  bool          // A gateway received it and left it unresolved or pending, so it may be in a pool.
+// newTransfer returns a transfer that waits for the credit of debit, or if that is nil for its own receipt.
+func newTransfer(submission Submission, debit *protocol.Receipt) *transfer {
+	created := &transfer{Submission: submission, state: dispatch.Transfer{Transaction: submission.Transaction, Debit: debit}}
+	created.state.Owner = created
+	return created
+}
+
+func getTransfer(state *dispatch.Transfer) *transfer {
+	owner, _ := state.Owner.(*transfer)
+	return owner
+}
+
+// acceptsRefusal reports whether one gateway's word is enough, because the client can confirm it or will sign the payment again.
+func (t *transfer) acceptsRefusal(refusal *RefusalError) bool {
+	return t.state.Debit == nil && (t.endsIfStale && refusal.canFollowStalePoint() || t.endsIfOutdated && refusal.canFollowOldTariff() ||
+		refusal.Code == api.RefusalCode_REFUSAL_CODE_INVALID_SIGNATURE && !signature.Verify(t.Transaction.NewBatchItem()))
 }
 
 // newResult returns a result that no receipt of the transfer's own payment proves.
@@ -100,10 +111,10 @@ func (s *Submission) newResult(status Status, cause error) Result {
 
 // newRefusedResult returns the result of the newest refusal. A gateway without the history cannot tell whether the payment has executed.
 func (t *transfer) newRefusedResult() Result {
-	if t.refusal.Code == historyIncomplete {
-		return t.newResult(StatusUnknown, t.refusal)
+	if newFailure(t.state.Refusal).Code == historyIncomplete {
+		return t.newResult(StatusUnknown, t.state.Refusal)
 	}
-	return t.newResult(StatusRefused, t.refusal)
+	return t.newResult(StatusRefused, t.state.Refusal)
 }
 
 // classifyReceipt returns the result that receipt, which consumes the transaction, proves.
@@ -130,16 +141,14 @@ func isCreditOf(debit, receipt *protocol.Receipt) bool {
 	return receipt.Kind == protocol.ReceiptCredit && receipt.TransactionID == debit.TransactionID && receipt.Account == debit.Counterparty
 }
 
-// recordDebit starts the wait for the credit of a cross-shard transfer.
-func (t *transfer) recordDebit(result Result) {
-	t.transferState = transferState{debit: result.Receipt}
+func (t *transfer) reportDebit(result Result) {
 	if t.OnDebited != nil {
 		t.OnDebited(result)
 	}
 }
 
 func (t *transfer) newSettledResult(credit *protocol.Receipt) Result {
-	result := newReceiptResult(t.debit)
+	result := newReceiptResult(t.state.Debit)
 	result.Status, result.Credit = StatusSettled, credit
 	return result
 }
@@ -173,7 +182,7 @@ func (c *Client) Submit(ctx context.Context, submission Submission) error {
 		c.operations.recordSigning(transaction)
 	}
 	err := c.capacity.Acquire(ctx, 1)
-	if pending := (&transfer{Submission: submission}); err == nil && !c.startSingle(pending) {
+	if pending := newTransfer(submission, nil); err == nil && !c.startSingle(pending) {
 		if err = c.admitToLane(pending); err != nil {
 			c.capacity.Release(1)
 		}
@@ -239,11 +248,11 @@ func (c *Client) finishTransfer(pending *transfer, result Result) {
 // newAbandonedResult returns the last known result of a transfer that the client stops pursuing for cause.
 func (t *transfer) newAbandonedResult(cause error) Result {
 	switch {
-	case t.debit != nil:
-		result := newReceiptResult(t.debit)
+	case t.state.Debit != nil:
+		result := newReceiptResult(t.state.Debit)
 		result.Err = cause
 		return result
-	case t.refusal != nil && !t.isExposed:
+	case t.state.Refusal != nil && !t.state.IsExposed():
 		return t.newRefusedResult()
 	}
 	return t.newResult(StatusUnknown, cause)

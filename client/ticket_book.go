@@ -31,6 +31,7 @@ type ticketRecord struct {
 	roundTripMicros uint64
 	failureCount    uint8
 	failedAt        protocol.Timestamp
+	isRejected      bool // It is not stored.
 }
 
 func (r *ticketRecord) Code(c *codec.Codec) {
@@ -43,7 +44,7 @@ func (r *ticketRecord) Code(c *codec.Codec) {
 }
 
 func (r *ticketRecord) hasGrant(now time.Time) bool {
-	return r.issuedAt != 0 && now.Sub(r.issuedAt.Time()).Abs() < datagram.TicketLifetime
+	return r.issuedAt != 0 && now.Sub(r.issuedAt.Time()).Abs().Seconds() < float64(r.grant.LifetimeSeconds)
 }
 
 func (r *ticketRecord) isBlocked(now time.Time) bool {

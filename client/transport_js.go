@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/internal/sdk/dispatch"
 	"github.com/nalora/nalora/internal/sdk/jsbridge"
 	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
 )
 
 // The host opens the connections, so the options that configure them are placeholders, and link neither net nor crypto/tls.
@@ -19,14 +21,20 @@ type (
 	refusalBackoff = struct{}
 )
 
-const (
-	// canBatch gives each transfer its own request, because a page has few. The linker then drops the lanes.
-	canBatch = false
-	// connectHedgeDelay covers a whole request, because fetch shows no stages.
-	connectHedgeDelay = 1500 * time.Millisecond
+// canBatch gives each transfer its own request, because a page has few.
+const canBatch = false
+
+var (
+	dialTCP       dialFunc
+	singleProfile = &dispatch.Browser
 )
 
-var dialTCP dialFunc
+type shardLanes struct{}
+
+func (c *Client) openLanes(_, _ protocol.ShardID) (*shardLanes, error) { return nil, c.ctx.Err() }
+
+// admitToLane is called only if the client is closed.
+func (*Client) admitToLane(*transfer) error { return ErrClosed }
 
 // transport sends requests with the host's fetch function.
 type transport struct {
@@ -41,7 +49,8 @@ func (*transport) startMultiplexing() {}
 
 func (*transport) getConnectedAt() int64 { return 0 }
 
-func (*transport) getRoundTripTime() time.Duration { return 0 }
+// GetRoundTripTime implements dispatch.Gateway.
+func (*transport) GetRoundTripTime() time.Duration { return 0 }
 
 func (n *connection) newService() api.GatewayServiceClient {
 	post := func(ctx context.Context, path, contentType string, body []byte) (int, io.ReadCloser, error) {

@@ -54,7 +54,7 @@ func TestRefusedHandshakeIsTransientAndReportedAfterADelay(t *testing.T) {
 			}
 			client := &Client{ctx: t.Context(), network: &Network{}, options: Options{DialGateway: dial}}
 			startedAt := time.Now()
-			_, err := client.newConnection(Gateway{URL: "https://gateway.test"}, 1).FetchHeader(t.Context())
+			_, err := client.newConnection(Gateway{URL: "https://gateway.test"}).FetchHeader(t.Context())
 			require.Error(t, err)
 			require.Equal(t, expectedDelay, failover.FindRetryAfter(err), err)
 			require.InDelta(t, expectedDelay, time.Since(startedAt), float64(expectedDelay/4))

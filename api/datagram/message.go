@@ -114,19 +114,8 @@ func (w *Watch) Code(c *codec.Codec) {
 	c.Varint(&w.Height)
 }
 
-// Notice states that the shard has a block above Watch.Height.
-type Notice struct {
-	// ClosingHash is the hash of the header that has closed Watch.Epoch, or nil while that epoch is open.
-	ClosingHash *protocol.Hash
-	// DelayMillis estimates the time in which the gateways send their waiting results. Only then should a client ask for its own again.
-	DelayMillis uint64
-}
-
-// Code implements codec.Value.
-func (n *Notice) Code(c *codec.Codec) {
-	codec.Optional(c, &n.ClosingHash, (*protocol.Hash).Code)
-	c.Varint(&n.DelayMillis)
-}
+// Notice is the reply to a Watch.
+type Notice = single.Notice
 
 // Stage is the part of an exchange that a Reply belongs to.
 type Stage uint8

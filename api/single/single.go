@@ -27,6 +27,8 @@ const (
 	WatchPath = "/v1/resumption"
 	// WatchHeightParameter is the query parameter with the height of a stall proof.
 	WatchHeightParameter = "after_height"
+	// WatchEpochParameter is the optional one with its epoch. Status 200 then comes without a delay, and its body is a Notice.
+	WatchEpochParameter = "epoch"
 
 	// HoldQuery is the query with which either path permits stall reports. While the shard is stalled, the gateway sends one per
 	// StallReportInterval and holds the request. A response that ends after a report releases the request, and leaves a
@@ -119,6 +121,20 @@ type Resumption struct {
 func (r *Resumption) Code(c *codec.Codec) {
 	c.Bytes(&r.Chain, MaxMessageBytes)
 	c.Varint(&r.WitnessDelayMillis)
+}
+
+// Notice states that the shard has a block above the height of a watch.
+type Notice struct {
+	// ClosingHash is the hash of the header that has closed the watched epoch, or nil while that epoch is open.
+	ClosingHash *protocol.Hash
+	// DelayMillis estimates the time in which the gateways send their waiting results. Only then should a client ask for its own again.
+	DelayMillis uint64
+}
+
+// Code implements codec.Value.
+func (n *Notice) Code(c *codec.Codec) {
+	codec.Optional(c, &n.ClosingHash, (*protocol.Hash).Code)
+	c.Varint(&n.DelayMillis)
 }
 
 // Message responds to one element of a request, with either Receipt or Refusal. A refusal of a whole request has the Index 0.

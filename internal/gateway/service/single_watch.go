@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"net/http"
@@ -10,9 +11,10 @@ import (
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/gateway/apierror"
-	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/sdk/failover"
+	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 const (
@@ -24,15 +26,16 @@ const (
 	watchCheckInterval   = time.Second
 	// minWatchDelay is the time after a stall's first block in which a gateway without a backlog delivers a held result.
 	minWatchDelay = time.Second
-	// resultSpacing replaces witnessSpacing if the epoch has not closed.
+	// resultSpacing replaces witnessSpacing if the result causes no request.
 	resultSpacing = 500 * time.Microsecond
 )
 
 func (s *Service) serveWatch(writer http.ResponseWriter, request *http.Request) {
 	s.metrics.countRequest(single.WatchPath)
 	height, err := strconv.ParseUint(request.URL.Query().Get(single.WatchHeightParameter), 10, 64)
-	if err != nil {
-		err = apierror.NewMalformedError(single.WatchHeightParameter, err)
+	epoch, epochErr := strconv.ParseUint(cmp.Or(request.URL.Query().Get(single.WatchEpochParameter), "0"), 10, 64)
+	if err = cmp.Or(err, epochErr); err != nil {
+		err = apierror.NewMalformedError(single.WatchHeightParameter+" or "+single.WatchEpochParameter, err)
 		s.WriteRefusal(writer, request, api.FindRefusal(s.errors.ConvertError(request.Context(), err)))
 		return
 	}
@@ -44,9 +47,19 @@ func (s *Service) serveWatch(writer http.ResponseWriter, request *http.Request) 
 	initial := s.config.Follower.GetView()
 	isRunning := initial.Tip.Header.Height <= height && time.Since(initial.ArrivedAt) < maxBlockInterval
 	if !isRunning && s.hasWatchCapacity() && lease.Resize(1) {
-		if hasResumed := s.awaitResumption(ctx, initial, height); ctx.Err() == nil && (hasResumed || s.hasWatchCapacity()) {
-			if !hasResumed {
+		if hasResumed := s.awaitResumption(ctx, height); ctx.Err() == nil && (hasResumed || s.hasWatchCapacity()) {
+			switch {
+			case !hasResumed:
 				writer.WriteHeader(http.StatusNoContent)
+			case request.URL.Query().Has(single.WatchEpochParameter):
+				notice := &single.Notice{DelayMillis: uint64(s.estimateBacklog(resultSpacing).Milliseconds())}
+				_, notice.ClosingHash = s.FindEpochEnd(epoch)
+				writer.Header().Set("Cache-Control", "no-store")
+				_, _ = writer.Write(codec.Encode(notice)) // A client that has left needs no notice.
+			case s.config.Follower.GetView().Version.Committee.Document.Epoch > initial.Version.Committee.Document.Epoch:
+				failover.Sleep(ctx, s.estimateBacklog(witnessSpacing))
+			default:
+				failover.Sleep(ctx, s.estimateBacklog(resultSpacing))
 			}
 			return
 		}
@@ -60,11 +73,15 @@ func (s *Service) serveWatch(writer http.ResponseWriter, request *http.Request) 
 
 func (s *Service) hasWatchCapacity() bool { return s.heldRequests.GetUsage() < maxHeldBesideWatches }
 
-// awaitResumption reports whether a block follows height within single.StallReportInterval, and while hasWatchCapacity. It then returns
-// only once this gateway would have served its backlog. That estimates the backlog of the client's gateway, which hedges would lengthen.
-func (s *Service) awaitResumption(ctx context.Context, initial *follower.View, height uint64) bool {
+// awaitResumption reports whether a block follows height within single.StallReportInterval, and while hasWatchCapacity. In an
+// overdue epoch it waits for the block that closes it.
+func (s *Service) awaitResumption(ctx context.Context, height uint64) bool {
 	timeout := s.singleTimers.getChannel(time.Now().Add(single.StallReportInterval))
-	for view := initial; view.Tip.Header.Height <= height; view = s.config.Follower.GetView() {
+	for {
+		view := s.config.Follower.GetView()
+		if view.Tip.Header.Height > height && protocol.NewTimestamp(time.Now()) < view.Version.Committee.Document.EndsAt {
+			return true
+		}
 		select {
 		case <-view.Replaced():
 		case <-s.singleTimers.getChannel(time.Now().Add(watchCheckInterval)):
@@ -77,10 +94,11 @@ func (s *Service) awaitResumption(ctx context.Context, initial *follower.View, h
 			return false
 		}
 	}
-	precedingCount, spacing := s.heldRequests.GetUsage()+rand.N(s.watches.GetUsage()+1), resultSpacing
-	failover.Sleep(ctx, minWatchDelay)
-	if s.config.Follower.GetView().Version.Committee.Document.Epoch > initial.Version.Committee.Document.Epoch {
-		spacing = witnessSpacing
-	}
-	return failover.Sleep(ctx, time.Duration(precedingCount)*spacing/time.Duration(max(1, s.config.CoreCount)))
+}
+
+// estimateBacklog returns the time in which this gateway serves its held requests, and a random share of its watches. That estimates
+// the backlog of the client's gateway, which hedges would lengthen.
+func (s *Service) estimateBacklog(spacing time.Duration) time.Duration {
+	precedingCount := s.heldRequests.GetUsage() + rand.N(s.watches.GetUsage()+1)
+	return minWatchDelay + time.Duration(precedingCount)*spacing/time.Duration(max(1, s.config.CoreCount))
 }

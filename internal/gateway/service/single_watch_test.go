@@ -17,6 +17,7 @@ import (
 
 	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/httpserver/fairshare"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 func (f *fixture) sendWatch(t *testing.T, height any) (statusCode int) {
@@ -79,4 +80,22 @@ func TestOpenWatchYieldsItsConnectionToHeldRequests(t *testing.T) {
 	require.Less(t, time.Since(sentAt), single.StallReportInterval)
 	f.sendWatch(t, f.appliedHeight)
 	require.EqualValues(t, 2, dialCount.Load(), "the gateway closes the connection of a refused watch")
+}
+
+func TestWatchWithAnEpochGetsItsDelayInANotice(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	height := f.appliedHeight
+	f.commitBatches(0)
+	require.Equal(t, http.StatusBadRequest, f.sendWatch(t, "1&epoch=last"))
+	url := fmt.Sprintf("%s%s?%s=%d&%s=0", f.url, single.WatchPath, single.WatchHeightParameter, height, single.WatchEpochParameter)
+	request, err := http.NewRequestWithContext(f.ctx, http.MethodGet, url, nil)
+	require.NoError(t, err)
+	response, err := f.httpClient.Do(request)
+	require.NoError(t, err)
+	body, err := io.ReadAll(response.Body)
+	var notice single.Notice
+	require.NoError(t, errors.Join(err, response.Body.Close(), codec.Decode(body, &notice)))
+	require.Nil(t, notice.ClosingHash, "the epoch is open")
+	require.GreaterOrEqual(t, notice.DelayMillis, uint64(minWatchDelay.Milliseconds()))
 }

@@ -48,6 +48,7 @@ type Exchange struct {
 	reportedAt      time.Time
 	stalledUntil    time.Time // The end of the newest verified stall report.
 	isPrompt        bool      // A reply has brought sendAt forward.
+	hasReply        bool
 	isDone          bool
 }
 
@@ -109,11 +110,11 @@ func (e *Exchange) schedulePoll(now time.Time) {
 }
 
 // HandlePacket returns the authentic reply that packet completes, or nil. It removes the messages that are repeated or out of order.
-// Only datagram.ErrRejected is an error, because anyone can send any other datagram.
+// Only datagram.ErrRejected is an error, and only before the first reply, because it is not authenticated.
 func (e *Exchange) HandlePacket(now time.Time, packet []byte) (*datagram.Reply, error) {
 	reply, err := e.assembler.AddPacket(packet)
 	switch {
-	case e.isDone || errors.Is(err, datagram.ErrInvalid):
+	case e.isDone || errors.Is(err, datagram.ErrInvalid) || err != nil && e.hasReply:
 		return nil, nil //nolint:nilnil // The datagram is ignored.
 	case err != nil:
 		return nil, err
@@ -121,7 +122,7 @@ func (e *Exchange) HandlePacket(now time.Time, packet []byte) (*datagram.Reply, 
 		e.sendBy(now.Add(fragmentDelay + e.roundTripTime/4))
 		return nil, nil //nolint:nilnil // Fragments are missing.
 	}
-	e.unansweredCount, e.request.AddressToken = 0, reply.AddressToken
+	e.hasReply, e.unansweredCount, e.request.AddressToken = true, 0, reply.AddressToken
 	isIncomplete := e.filterMessages(now, reply)
 	e.schedulePoll(now)
 	e.pollInterval = min(2*e.pollInterval, maxPollInterval)

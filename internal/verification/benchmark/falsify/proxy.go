@@ -78,6 +78,7 @@ func Serve(listener net.Listener, config Config) *Proxy {
 	routes.Handle(api.GatewayServiceSubmitProcedure, connect.NewServerStreamHandlerSimple(api.GatewayServiceSubmitProcedure, p.serveSubmit))
 	routes.Handle(api.GatewayServiceWatchCreditsProcedure,
 		connect.NewServerStreamHandlerSimple(api.GatewayServiceWatchCreditsProcedure, p.serveCredits))
+	routes.Handle(api.GatewayServiceExchangeProcedure, connect.NewBidiStreamHandler(api.GatewayServiceExchangeProcedure, p.serveExchange))
 	routes.Handle("POST "+single.TransferPath, p.newSingleHandler(relay))
 	routes.Handle("POST "+single.CreditsPath, p.newSingleHandler(relay))
 	routes.Handle("GET /v1/networks/{network}/shards/{shard}/chain/{mode}/{first}/{last}", p.newDocumentHandler(relay, p.falsifyChain))

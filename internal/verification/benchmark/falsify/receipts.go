@@ -40,15 +40,7 @@ func relayReceipts[Request, Response any](
 	defer func() { _ = input.Close() }()
 	hasWithheld := false
 	for input.Receive() {
-		results, mode := getResults(input.Msg()), p.chooseMode(ctx)
-		if len(*results) > 0 && (mode == benchmark.FalsifyWithheld || mode == benchmark.FalsifyStale) {
-			*results, hasWithheld = nil, true // The message becomes a heartbeat, as from a gateway that is behind.
-		}
-		for _, result := range *results {
-			if mode != truthful && p.falsifyReceipts(ctx, mode, result) {
-				p.countFalsified(mode)
-			}
-		}
+		hasWithheld = p.falsifyResults(ctx, getResults(input.Msg())) || hasWithheld
 		if err := output.Send(input.Msg()); err != nil {
 			return err
 		}
@@ -57,6 +49,47 @@ func relayReceipts[Request, Response any](
 		return p.withholdResponse(ctx)
 	}
 	return input.Err()
+}
+
+// serveExchange is relayReceipts for a stream of requests.
+func (p *Proxy) serveExchange(ctx context.Context, output *connect.BidiStream[api.ExchangeRequest, api.SubmitResponse]) error {
+	input, err := p.upstream.Exchange(ctx)
+	if err != nil {
+		return err
+	}
+	go func() {
+		for request, err := output.Receive(); err == nil && input.Send(request) == nil; {
+			request, err = output.Receive()
+		}
+		_ = input.CloseRequest()
+	}()
+	defer func() { _, _ = input.CloseRequest(), input.CloseResponse() }()
+	for {
+		response, err := input.Receive()
+		if err != nil {
+			return err
+		}
+		if p.falsifyResults(ctx, &response.Results) {
+			p.countFalsified(benchmark.FalsifyWithheld)
+		}
+		if err := output.Send(response); err != nil {
+			return err
+		}
+	}
+}
+
+// falsifyResults changes the results of one message by the current mode, and reports whether it has removed them.
+func (p *Proxy) falsifyResults(ctx context.Context, results *[]*api.ProvenReceipts) (hasWithheld bool) {
+	mode := p.chooseMode(ctx)
+	if len(*results) > 0 && (mode == benchmark.FalsifyWithheld || mode == benchmark.FalsifyStale) {
+		*results, hasWithheld = nil, true // The message becomes a heartbeat, as from a gateway that is behind.
+	}
+	for _, result := range *results {
+		if mode != truthful && p.falsifyReceipts(ctx, mode, result) {
+			p.countFalsified(mode)
+		}
+	}
+	return hasWithheld
 }
 
 // newSingleHandler relays a request of the package single, and falsifies each message by the mode at that time.

@@ -1,4 +1,4 @@
-package client
+package dispatch
 
 import (
 	"slices"
@@ -21,7 +21,7 @@ type nonceGroup struct {
 type senderWindow struct {
 	groups        []nonceGroup // Ascending; none is empty.
 	inFlightCount int
-	waiting       []*transfer    // They have left the queue, and their nonces do not fit yet.
+	waiting       []*Transfer    // They have left the queue, and their nonces do not fit yet.
 	flow          fairqueue.Flow // Those that are still in the queue.
 }
 
@@ -61,44 +61,47 @@ func (w *senderWindow) releaseNonce(nonce uint64) {
 
 // submissionQueue holds the submissions that no gateway has had room for yet.
 type submissionQueue struct {
-	queue   fairqueue.Queue[*transfer]
+	queue   fairqueue.Queue[*Transfer]
 	windows map[protocol.Address]*senderWindow // Of each sender with a transaction that is queued or in flight.
 }
 
 func (s *submissionQueue) openWindow(sender protocol.Address) *senderWindow {
 	window := s.windows[sender]
 	if window == nil {
-		window = &senderWindow{}
+		if window = (&senderWindow{}); s.windows == nil {
+			s.windows = map[protocol.Address]*senderWindow{}
+		}
 		s.windows[sender] = window
 	}
 	return window
 }
 
-func (s *submissionQueue) pushTransfer(pending *transfer) {
-	s.queue.Push(&s.openWindow(pending.Transaction.Sender).flow, pending)
+func (s *submissionQueue) pushTransfer(transfer *Transfer) {
+	transfer.window = s.openWindow(transfer.Transaction.Sender)
+	s.queue.Push(&transfer.window.flow, transfer)
 }
 
 // fillReady moves queued transfers to ready until it has count of them. They are then in flight.
-func (s *submissionQueue) fillReady(ready []*transfer, count int) []*transfer {
+func (s *submissionQueue) fillReady(ready []*Transfer, count int) []*Transfer {
 	for len(ready) < count && !s.queue.IsEmpty() {
-		pending := s.queue.Pop()
-		ready = s.windows[pending.Transaction.Sender].admitTransfer(ready, pending)
+		transfer := s.queue.Pop()
+		ready = transfer.window.admitTransfer(ready, transfer)
 	}
 	return ready
 }
 
-// admitTransfer appends pending to ready, or keeps it until releaseTransfer makes room.
-func (w *senderWindow) admitTransfer(ready []*transfer, pending *transfer) []*transfer {
-	if len(w.waiting) == 0 && w.reserveTransaction(pending.Transaction) {
-		return append(ready, pending)
+// admitTransfer appends transfer to ready, or keeps it until releaseTransfer makes room.
+func (w *senderWindow) admitTransfer(ready []*Transfer, transfer *Transfer) []*Transfer {
+	if len(w.waiting) == 0 && w.reserveTransaction(transfer.Transaction) {
+		return append(ready, transfer)
 	}
-	w.waiting = append(w.waiting, pending)
+	w.waiting = append(w.waiting, transfer)
 	return ready
 }
 
 // releaseTransfer stops counting an admitted transfer, and appends those that waited for it to ready.
-func (s *submissionQueue) releaseTransfer(ready []*transfer, finished *transfer) []*transfer {
-	window := s.windows[finished.Transaction.Sender]
+func (s *submissionQueue) releaseTransfer(ready []*Transfer, finished *Transfer) []*Transfer {
+	window := finished.window
 	window.inFlightCount--
 	if finished.Transaction.PaymentKey.IsZero() {
 		window.releaseNonce(finished.Transaction.Nonce)
@@ -114,7 +117,7 @@ func (s *submissionQueue) releaseTransfer(ready []*transfer, finished *transfer)
 }
 
 // drainTransfers appends all transfers that are not in flight to drained. The queue must not be used afterwards.
-func (s *submissionQueue) drainTransfers(drained []*transfer) []*transfer {
+func (s *submissionQueue) drainTransfers(drained []*Transfer) []*Transfer {
 	for _, window := range s.windows {
 		drained = append(drained, window.waiting...)
 	}

@@ -1,4 +1,4 @@
-package client
+package dispatch
 
 import (
 	"math"
@@ -14,12 +14,12 @@ import (
 // Any order of execution of the transfers in flight must void none of them, and all must be released.
 func TestSenderWindowNeverVoidsANonceInFlight(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		windows, inFlight := &submissionQueue{windows: map[protocol.Address]*senderWindow{}}, []*transfer(nil)
+		windows, inFlight := &submissionQueue{windows: map[protocol.Address]*senderWindow{}}, []*Transfer(nil)
 		var nonce uint64
 		for _, step := range rapid.SliceOfN(rapid.Uint64Range(1, protocol.NonceWindow/3), 1, 60).Draw(t, "nonce steps") {
 			nonce += step
 			transaction := &protocol.Transaction{TransactionContent: protocol.TransactionContent{Nonce: nonce}}
-			windows.pushTransfer(&transfer{Submission: Submission{Transaction: transaction}})
+			windows.pushTransfer(&Transfer{Transaction: transaction})
 		}
 		inFlight = windows.fillReady(inFlight, math.MaxInt)
 		var ledger protocol.Nonces
@@ -41,9 +41,9 @@ func TestSenderWindowNeverVoidsANonceInFlight(t *testing.T) {
 func TestBurstUsesAllRoomWithoutDelayingAnotherSender(t *testing.T) {
 	const burstCount = 100_000
 	submissions := &submissionQueue{windows: map[protocol.Address]*senderWindow{}}
-	pushTransfer := func(sender byte, nonce uint64) *transfer {
+	pushTransfer := func(sender byte, nonce uint64) *Transfer {
 		content := protocol.TransactionContent{Sender: protocol.Address{KeyHash: [20]byte{sender}}, Nonce: nonce}
-		pending := &transfer{Submission: Submission{Transaction: &protocol.Transaction{TransactionContent: content}}}
+		pending := &Transfer{Transaction: &protocol.Transaction{TransactionContent: content}}
 		submissions.pushTransfer(pending)
 		return pending
 	}

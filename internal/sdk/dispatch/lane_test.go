@@ -1,0 +1,273 @@
+package dispatch
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/protocol"
+)
+
+var (
+	connectionLost = &Failure{Err: errors.New("connection lost")}
+	overloaded     = &Failure{IsRefusal: true, Code: api.RefusalCode_REFUSAL_CODE_OVERLOADED, RetryAfter: minOverloadDelay}
+	wrongKey       = &Failure{IsRefusal: true, Code: api.RefusalCode_REFUSAL_CODE_WRONG_KEY}
+	skipped        = &Failure{IsRefusal: true, Code: api.RefusalCode_REFUSAL_CODE_ARCHIVE_SKIPPED}
+)
+
+type mockGateway struct {
+	operator  string
+	hasTicket bool
+	history   History
+}
+
+func (g *mockGateway) GetOperator() string            { return g.operator }
+func (*mockGateway) GetRoundTripTime() time.Duration  { return 0 }
+func (g *mockGateway) HasTicket(time.Time) bool       { return g.hasTicket }
+func (g *mockGateway) GetHistory(_ time.Time) History { return g.history }
+
+func newGateways(count, ticketCount int) (gateways []Gateway) {
+	for index := range count {
+		gateways = append(gateways, &mockGateway{operator: strconv.Itoa(index), hasTicket: index < ticketCount})
+	}
+	return gateways
+}
+
+// fixture is the Driver of a lane.
+type fixture struct {
+	*Lane
+	now           time.Time
+	started, open []*Attempt
+	watched       []Gateway
+	nonce         uint64
+}
+
+func newFixture(profile *Profile, gateways []Gateway, seed uint64) *fixture {
+	f := &fixture{now: time.Unix(1000, 0)}
+	f.Lane = NewLane(f.now, profile, gateways, f, rand.New(rand.NewPCG(seed, 0)))
+	return f
+}
+
+func (f *fixture) StartAttempt(a *Attempt) {
+	f.started, f.open = append(f.started, a), append(f.open, a)
+}
+func (f *fixture) CloseAttempt(a *Attempt) {
+	f.open = slices.Delete(f.open, slices.Index(f.open, a), slices.Index(f.open, a)+1)
+}
+func (f *fixture) StartWatch(gateway Gateway) { f.watched = append(f.watched, gateway) }
+func (*fixture) SearchGateways(bool)          {}
+func (*fixture) IsAwaitingWitnesses() bool    { return false }
+
+func (f *fixture) addTransfer() *Transfer {
+	f.nonce++
+	content := protocol.TransactionContent{Nonce: f.nonce, ValidUntil: protocol.NewTimestamp(f.now.Add(time.Hour))}
+	transfer := &Transfer{Transaction: content.AttachSignature(protocol.Signature{})}
+	f.AddTransfer(transfer)
+	return transfer
+}
+
+// awaitAttempt advances the time to the start of the next attempt.
+func (f *fixture) awaitAttempt() (attempt *Attempt, delay time.Duration) {
+	startedAt, count := f.now, len(f.started)
+	for deadline := f.Tick(f.now); len(f.started) == count; deadline = f.Tick(f.now) {
+		if !deadline.After(f.now) {
+			panic("the lane has no attempt and no future deadline")
+		}
+		f.now = deadline
+	}
+	return f.started[count], f.now.Sub(startedAt)
+}
+
+func startPhone(gatewayCount, ticketCount int, seed uint64) (*fixture, *Attempt) {
+	f := newFixture(&Phone, newGateways(gatewayCount, ticketCount), seed)
+	f.addTransfer()
+	first, _ := f.awaitAttempt()
+	return f, first
+}
+
+func TestConcurrentRefusedHandshakesRaiseTheDelayOnce(t *testing.T) {
+	f := newFixture(&Phone, newGateways(1, 0), 0)
+	for _, expected := range []time.Duration{0, minOverloadDelay, 4 * minOverloadDelay, 5 * time.Second, 5 * time.Second} {
+		attempt := &Attempt{lane: f.Lane, route: f.routes[0], stage: StageHandshaking, overloadCount: f.overloadCount}
+		for range 3 {
+			require.Equal(t, expected, attempt.recordFailure(f.now, connectionLost))
+		}
+	}
+}
+
+func TestPhonesWhoseHeldRequestsFailTogetherRetryAtDifferentTimes(t *testing.T) {
+	delays := make([]time.Duration, 200)
+	for index := range delays {
+		f, held := startPhone(1, 0, uint64(index))
+		held.HandleStall(f.now, f.now.Add(protocol.StallProofLifetime))
+		held.HandleFailure(f.now, connectionLost)
+		_, delays[index] = f.awaitAttempt()
+	}
+	require.Less(t, slices.Max(delays), maxReconnectDelay)
+	require.Greater(t, slices.Max(delays)-slices.Min(delays), maxReconnectDelay/2)
+}
+
+func TestBrowserKeepsOnlyItsOldestAndNewestOverdueAttempt(t *testing.T) {
+	f := newFixture(&Browser, newGateways(3, 0), 0)
+	f.addTransfer()
+	for range 5 {
+		f.awaitAttempt()
+	}
+	require.Equal(t, []*Attempt{f.started[0], f.started[4]}, f.open)
+}
+
+func TestStallProofEndsTheBackoffOfEarlierFailures(t *testing.T) {
+	f, held := startPhone(1, 0, 0)
+	for range 6 { // The gateway holds the request, and then stops.
+		held.HandleStall(f.now, f.now.Add(protocol.StallProofLifetime))
+		held.HandleFailure(f.now, connectionLost)
+		var delay time.Duration
+		held, delay = f.awaitAttempt()
+		require.Less(t, delay, maxReconnectDelay)
+	}
+}
+
+func TestStoppedGatewaysDoNotRaiseTheOverloadDelayInAStall(t *testing.T) {
+	f := newFixture(&Phone, newGateways(1, 0), 0)
+	f.stall.expiresAt = f.now.Add(protocol.StallProofLifetime)
+	fail := func(stage Stage) time.Duration {
+		attempt := &Attempt{lane: f.Lane, route: f.routes[0], stage: stage, overloadCount: f.overloadCount}
+		return attempt.recordFailure(f.now, connectionLost)
+	}
+	for range 10 {
+		require.LessOrEqual(t, fail(StageConnecting), Phone.maxRetryDelay)
+	}
+	require.Zero(t, fail(StageHandshaking))
+}
+
+func TestOverloadReplyKeepsAPhoneOnDatagrams(t *testing.T) {
+	f, attempt := startPhone(3, 3, 0)
+	for index := range 12 {
+		if index%3 == 0 { // The other requests are dropped.
+			attempt.HandleConfirmation(f.now)
+			require.False(t, attempt.HandleRefusal(f.now, 0, overloaded, false))
+		}
+		attempt, _ = f.awaitAttempt()
+		require.True(t, attempt.UsesDatagrams && attempt.IsDeferred, index)
+	}
+}
+
+func TestOverloadRepliesKeepAPhoneFromGatewaysWithoutATicketOnlyBriefly(t *testing.T) {
+	for seed := range uint64(20) {
+		f, attempt := startPhone(3, 1, seed)
+		for attempt.UsesDatagrams {
+			attempt.HandleConfirmation(f.now)
+			attempt.HandleRefusal(f.now, 0, overloaded, false)
+			attempt, _ = f.awaitAttempt()
+		}
+		waited := f.now.Sub(f.started[0].startedAt)
+		require.True(t, waited >= maxDatagramDeferral && waited < overdueDelay-time.Second, waited)
+	}
+}
+
+func TestUnansweredDatagramIsHedgedOverHTTPS(t *testing.T) {
+	f, first := startPhone(3, 3, 0)
+	hedge, delay := f.awaitAttempt()
+	require.True(t, first.UsesDatagrams && !hedge.UsesDatagrams && hedge.Gateway != first.Gateway)
+	require.Equal(t, Phone.stageTimeouts[StageConnecting], delay)
+}
+
+func TestPhoneStartsAtTheGatewayWithTheBestHistory(t *testing.T) {
+	expected := []Gateway{
+		&mockGateway{hasTicket: true, history: History{Latency: lagMargin}},
+		&mockGateway{history: History{IsConnected: true}},
+		&mockGateway{},
+		&mockGateway{hasTicket: true, history: History{Latency: 2 * lagMargin}},
+		&mockGateway{hasTicket: true, history: History{IsFailing: true}},
+	}
+	for seed := range uint64(10) {
+		for index, ordered := range newFixture(&Phone, expected, seed).routes {
+			require.Same(t, expected[index], ordered.Gateway)
+		}
+	}
+}
+
+func TestStallNearTheEndOfAnEpochIsWatchedAtEveryOtherOperator(t *testing.T) {
+	for needsWitnesses, expectedCount := range map[bool]int{false: 1, true: 3} {
+		f, held := startPhone(4, 4, 0)
+		for range 3 {
+			held.HandleStall(f.now, f.now.Add(protocol.StallProofLifetime))
+			held.WatchStall(needsWitnesses)
+		}
+		require.Len(t, f.watched, expectedCount)
+		require.False(t, slices.Contains(f.watched, held.Gateway))
+	}
+}
+
+// Whatever the gateways do, each transfer ends at most once, and honest gateways afterwards end all of them.
+func TestEveryTransferEndsExactlyOnce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		profile, gateways := rapid.SampledFrom([]*Profile{&Phone, &Browser, &Submissions}).Draw(t, "profile"), newGateways(5, 2)
+		f, endCounts := newFixture(profile, gateways[:3], rapid.Uint64().Draw(t, "seed")), map[*Transfer]int{}
+		endCounts[f.addTransfer()] = 0
+		for range rapid.IntRange(0, 200).Draw(t, "step count") {
+			f.Tick(f.now)
+			f.applyRandomEvent(t, gateways, endCounts)
+		}
+		isIdle := func() bool { return f.isIdle() && (f.archive == nil || f.archive.isIdle()) }
+		for end, tickCount := f.now.Add(time.Minute), 0; !isIdle(); tickCount++ {
+			deadline := f.Tick(f.now)
+			for _, attempt := range f.open {
+				for index, transfer := range attempt.Transfers {
+					if deadline = f.now; attempt.HandleResult(f.now, index) {
+						endCounts[transfer]++
+					}
+				}
+			}
+			f.now = pickLatest(f.now, deadline)
+			require.True(t, f.now.Before(end) && tickCount < 1000)
+			require.False(t, deadline.IsZero() && !isIdle(), "a waiting transfer has no deadline")
+		}
+		require.Empty(t, f.Close(f.now))
+		for _, count := range endCounts {
+			require.Equal(t, 1, count)
+		}
+		for _, used := range f.routes {
+			require.Equal(t, []int{0, 0, 0}, []int{used.inFlightCount, used.unansweredCount, len(used.attempts)})
+		}
+	})
+}
+
+func (f *fixture) applyRandomEvent(t *rapid.T, gateways []Gateway, endCounts map[*Transfer]int) {
+	attempt := rapid.SampledFrom(f.started[max(0, len(f.started)-4):]).Draw(t, "attempt")
+	index, isSingle := rapid.IntRange(0, len(attempt.Transfers)-1).Draw(t, "index"), f.profile.maxBatchTransfers == 1
+	switch event := rapid.IntRange(0, 11).Draw(t, "event"); {
+	case event < 3:
+		f.now = f.now.Add(time.Duration(rapid.IntRange(1, 3000).Draw(t, "milliseconds")) * time.Millisecond)
+	case event < 6:
+		if attempt.HandleRefusal(f.now, index, []*Failure{overloaded, wrongKey, skipped}[event-3], false) {
+			endCounts[attempt.Transfers[index]]++
+		}
+	case event == 6:
+		attempt.HandleFailure(f.now, connectionLost)
+	case event == 7:
+		first := rapid.IntRange(0, 2).Draw(t, "first gateway")
+		f.SetGateways(f.now, gateways[first:first+3])
+	case event == 8 && isSingle:
+		if attempt.HandleStall(f.now, f.now.Add(protocol.StallProofLifetime)) {
+			attempt.WatchStall(true)
+		}
+	case event == 9 && isSingle:
+		attempt.HandleRelease(f.now)
+	case isSingle:
+		f.HandleWatchEnd(rapid.SampledFrom(gateways).Draw(t, "watched"), event == 10)
+	case event == 8:
+		if attempt.HandleResult(f.now, index) {
+			endCounts[attempt.Transfers[index]]++
+		}
+	default:
+		endCounts[f.addTransfer()] = 0
+	}
+}
