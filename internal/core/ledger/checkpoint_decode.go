@@ -73,7 +73,7 @@ func (d *checkpointDecoder) buildState(coreCount int, buildAccounts func() (*acc
 	var keysErr, accountsErr error
 	parallel.Run(coreCount, func() { table, accountsErr = buildAccounts() }, func() {
 		if keysErr = d.decodeKeySegments(); keysErr == nil {
-			keys = d.newest.indexKeys(d.genesis)
+			keys = d.newest.indexKeys(d.genesis, coreCount)
 		}
 	})
 	if err := cmp.Or(keysErr, accountsErr); err != nil {

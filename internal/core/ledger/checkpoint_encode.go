@@ -19,6 +19,9 @@ import (
 // summaryRecordLength is the number of page entries or prefixes in one record.
 const summaryRecordLength = 1 << 14
 
+// partialPageFlag is added to the offset of a page in its span if its modified records are partial, since version 2 of their format.
+const partialPageFlag = accounts.PagesPerSpan
+
 // CheckpointEncoder yields the records of a snapshot or of an increment while its State executes further blocks.
 // It must be released, and is not safe for concurrent use.
 type CheckpointEncoder struct {
@@ -158,11 +161,16 @@ func (e *CheckpointEncoder) encodeModifiedRecords() []byte {
 	view.VisitSpan(int(span), accounts.CopyRecords, func(records *recordstore.Store) {
 		e.records.Reset(records, true, recordCount)
 		c := &e.records.Output
-		c.Tag(checkpointio.TagModifiedRecords)
+		c.ExtensibleTag(checkpointio.TagModifiedRecords, view.Layout == protocol.LayoutSplit)
 		for c.Varint(&span); len(pages) > 0 && len(c.Buffer()) < MaxChunkBytes; pages, e.nextPage = pages[1:], e.nextPage+1 {
 			pageOffset, recordMask := uint8(pages[0]%accounts.PagesPerSpan), view.GetRecordMask(pages[0])
-			c.Reset(binary.BigEndian.AppendUint32(append(c.Buffer(), pageOffset), recordMask))
-			e.records.EncodeExtent(int(pageOffset)*pageLength, recordMask)
+			if firstIndex := int(pageOffset) * pageLength; view.CanBePartial(pages[0]) && !records.HasExtensions(uint32(firstIndex), recordMask) {
+				c.Reset(binary.BigEndian.AppendUint32(append(c.Buffer(), pageOffset|partialPageFlag), recordMask))
+				e.records.EncodePartialExtent(firstIndex, recordMask)
+			} else {
+				c.Reset(binary.BigEndian.AppendUint32(append(c.Buffer(), pageOffset), recordMask))
+				e.records.EncodeExtent(firstIndex, recordMask)
+			}
 			begin := int(pages[0]) * pageLength
 			if firstCreated, end := max(begin, e.previousSize), min(begin+pageLength, view.Size); firstCreated < end {
 				e.prefixes = append(e.prefixes, make([]uint64, end-firstCreated)...)
@@ -208,13 +216,14 @@ func (e *CheckpointEncoder) encodePageEntries() []byte {
 	}
 	var c codec.Codec
 	c.Reset(make([]byte, 0, (count+1)*maxEntryBytes))
-	c.ExtensibleTag(checkpointio.TagPageEntries, e.Version().Layout == protocol.LayoutSplit)
+	coder := pagestore.EntryCoder{IsRelative: e.Version().Layout == protocol.LayoutSplit}
+	c.VersionedTag(checkpointio.TagPageEntries, coder.IsRelative, coder.IsRelative)
 	for end := e.nextEntry + count; e.nextEntry < end; e.nextEntry++ {
 		entry := e.entries.GetElement(uint32(e.nextEntry))
 		if e.nextEntry > 0 && e.entries.GetElement(uint32(e.nextEntry-1)).PageIndex != entry.PageIndex {
 			e.nextRoot++
 		}
-		c.Reset(entry.AppendEncoding(c.Buffer(), &e.pageRoots[e.nextRoot]))
+		c.Reset(coder.AppendEntry(c.Buffer(), entry, &e.pageRoots[e.nextRoot]))
 	}
 	return c.Buffer()
 }
@@ -227,7 +236,7 @@ type modifiedRecords struct {
 
 // Code implements codec.Value, only for decoding.
 func (m *modifiedRecords) Code(c *codec.Codec) {
-	c.Tag(checkpointio.TagModifiedRecords)
+	c.ExtensibleTag(checkpointio.TagModifiedRecords, false)
 	if c.Varint(&m.span); m.store == nil {
 		c.SkipRest()
 	}
@@ -235,10 +244,14 @@ func (m *modifiedRecords) Code(c *codec.Codec) {
 	for c.Err() == nil && len(c.Buffer()) > 0 {
 		var pageOffset uint8
 		var recordMask uint32
-		if c.Uint8(&pageOffset); pageOffset >= accounts.PagesPerSpan {
-			c.Failf("page %d is outside a span of %d pages", pageOffset, accounts.PagesPerSpan)
-		}
+		c.Uint8(&pageOffset)
 		checkpointio.CodeUint32(c, &recordMask)
-		coder.CodeRecords(uint32(m.span*spanSize)+uint32(pageOffset)*pageLength, recordMask, c)
+		if firstIndex := uint32(m.span*spanSize) + uint32(pageOffset&^partialPageFlag)*pageLength; pageOffset&partialPageFlag == 0 {
+			coder.CodeRecords(firstIndex, recordMask, c)
+		} else if rest, err := m.store.DecodePartialRecords(c.Buffer(), firstIndex, recordMask); err != nil {
+			c.Failf("%w", err)
+		} else {
+			c.Alias(new([]byte), len(c.Buffer())-len(rest))
+		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/nalora/nalora/internal/core/ledger/commitment"
 	"github.com/nalora/nalora/internal/core/ledger/paged"
 	"github.com/nalora/nalora/internal/core/ledger/pagestore"
+	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
 	"github.com/nalora/nalora/internal/core/ledger/recordstore"
@@ -38,9 +39,6 @@ type CheckpointOpener struct {
 	order     *addressorder.StoredRun
 	pageRoots []commitment.Roots
 	prefixes  []uint64 // Of the accounts that the increments have created.
-	// entries and entryRoots hold the content of one record.
-	entries    []pagestore.Entry
-	entryRoots []commitment.Roots
 }
 
 // NewCheckpointOpener returns an opener of the state at trustedHeader, given the checkpoint's last manifest.
@@ -74,9 +72,31 @@ func (o *CheckpointOpener) AddSummaryRecord(record []byte) (err error) {
 		o.prefixes = append(o.prefixes, created...)
 	case hasDomain(record, checkpointio.TagPageEntries):
 		err = codec.Decode(record, (*pageEntryDecoder)(o))
-		o.applyEntries()
 	}
 	return o.wrapError(err)
+}
+
+// AddIncrementSummary is AddSummaryRecord for all records of the summary of one increment, on at most coreCount cores. An increment
+// has at most one entry for each page, so its records of entries are independent.
+func (o *CheckpointOpener) AddIncrementSummary(records [][]byte, coreCount int) error {
+	var entryRecords, otherRecords [][]byte
+	for _, record := range records {
+		if hasDomain(record, checkpointio.TagPageEntries) {
+			entryRecords = append(entryRecords, record)
+		} else {
+			otherRecords = append(otherRecords, record)
+		}
+	}
+	errs := make([]error, 1+len(entryRecords))
+	parallel.RunIndexes(coreCount, len(errs), func(index int) {
+		if index > 0 {
+			errs[index] = o.AddSummaryRecord(entryRecords[index-1])
+		}
+		for position := 0; index == 0 && position < len(otherRecords) && errs[0] == nil; position++ {
+			errs[0] = o.AddSummaryRecord(otherRecords[position])
+		}
+	})
+	return cmp.Or(errs...)
 }
 
 // prefixList is the results of ComputePrefixes for consecutive records.
@@ -90,36 +110,36 @@ func (l *prefixList) Code(c *codec.Codec) {
 
 type pageEntryDecoder CheckpointOpener
 
-// Code implements codec.Value, only for decoding.
+// entryBatchLength is the number of page entries whose cache misses overlap.
+const entryBatchLength = 256
+
+// Code implements codec.Value, only for decoding. It adds the entries to the opener.
 func (d *pageEntryDecoder) Code(c *codec.Codec) {
-	c.ExtensibleTag(checkpointio.TagPageEntries, false)
-	var entry pagestore.Entry
-	var roots commitment.Roots
+	coder := pagestore.EntryCoder{IsRelative: c.VersionedTag(checkpointio.TagPageEntries, false, false) == 2}
+	var entries [entryBatchLength]pagestore.Entry
+	var roots [entryBatchLength]commitment.Roots
 	for rest, err := c.Buffer(), c.Err(); len(rest) > 0 && err == nil; {
-		switch rest, err = entry.Decode(rest, &roots); {
-		case err != nil:
-			c.Failf("%w", err)
-		case uint64(entry.PageIndex) >= uint64(len(d.pageRoots)) || entry.ByteCount > pageLength*MaxChunkBytes:
-			c.Failf("extent of %d bytes of page %d does not fit a state of %d pages", entry.ByteCount, entry.PageIndex, len(d.pageRoots))
-			return
-		default:
-			d.entries, d.entryRoots = append(d.entries, entry), append(d.entryRoots, roots)
+		count := 0
+		for ; count < len(entries) && len(rest) > 0; count++ {
+			entry := &entries[count]
+			if rest, err = coder.DecodeEntry(rest, entry, &roots[count]); err != nil {
+				c.Failf("%w", err)
+				return
+			} else if uint64(entry.PageIndex) >= uint64(len(d.pageRoots)) || entry.CountBytes() > pageLength*MaxChunkBytes {
+				c.Failf("extent of %d bytes of page %d does not fit a state of %d pages", entry.CountBytes(), entry.PageIndex, len(d.pageRoots))
+				return
+			}
+			prefetch.Value(&d.pageRoots[entry.PageIndex])
+		}
+		d.table.AddEntries(entries[:count])
+		for position := range count {
+			stored := &d.pageRoots[entries[position].PageIndex]
+			if stored.Accounts = roots[position].Accounts; !roots[position].Links.IsZero() {
+				stored.Links = roots[position].Links
+			}
 		}
 	}
 	c.SkipRest()
-}
-
-// applyEntries empties entries and entryRoots.
-func (o *CheckpointOpener) applyEntries() {
-	o.table.AddEntries(o.entries)
-	for position := range o.entries {
-		prefetch.Value(&o.pageRoots[o.entries[min(position+prefetch.BatchSize, len(o.entries)-1)].PageIndex])
-		stored, roots := &o.pageRoots[o.entries[position].PageIndex], &o.entryRoots[position]
-		if stored.Accounts = roots.Accounts; !roots.Links.IsZero() {
-			stored.Links = roots.Links
-		}
-	}
-	o.entries, o.entryRoots = o.entries[:0], o.entryRoots[:0]
 }
 
 // Finish verifies the roots of all pages against the trusted header, on at most coreCount cores. It returns the state, and the

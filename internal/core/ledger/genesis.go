@@ -49,7 +49,7 @@ func newGenesisState(
 		return nil, err
 	}
 	version := execution.NewGenesisVersion(genesis, shard, table.ComputeTree())
-	return newState(genesis, version, table, recentkeys.NewIndex(genesis, nil)), nil
+	return newState(genesis, version, table, recentkeys.NewIndex(genesis, nil, 1)), nil
 }
 
 func validateShard(genesis *protocol.Genesis, shard protocol.ShardID) error {

@@ -93,6 +93,6 @@ func (m *manifest) verifyChunks() error {
 }
 
 // indexKeys returns the index of keyQueue, whose segments must have their keys.
-func (m *manifest) indexKeys(genesis *protocol.Genesis) *recentkeys.Index {
-	return recentkeys.NewIndex(genesis, m.keyQueue)
+func (m *manifest) indexKeys(genesis *protocol.Genesis, coreCount int) *recentkeys.Index {
+	return recentkeys.NewIndex(genesis, m.keyQueue, coreCount)
 }

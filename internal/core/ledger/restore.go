@@ -114,5 +114,5 @@ func (r *Restorer) Finish() (*State, error) {
 		return nil, fmt.Errorf("%w: chunk %d of %d is missing", ErrInvalidSnapshot, index, len(r.hasChunk))
 	}
 	table := accounts.NewTable(r.store, r.manifest.version.Layout, 1)
-	return newState(r.genesis, new(r.manifest.version), table, r.manifest.indexKeys(r.genesis)), nil
+	return newState(r.genesis, new(r.manifest.version), table, r.manifest.indexKeys(r.genesis, 1)), nil
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"io/fs"
-	"slices"
 
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/core/ledger/parallel"
@@ -15,9 +14,8 @@ const (
 	// verificationRequestName is the file that makes Open read all of a checkpoint before it relies on it.
 	verificationRequestName = "verify-checkpoint"
 	// readersPerCore and maxReaderCount bound the concurrent reads of absent accounts, which mostly wait for the disk.
-	readersPerCore   = 4
-	maxReaderCount   = 16
-	summaryBatchSize = 4
+	readersPerCore = 4
+	maxReaderCount = 16
 )
 
 // Paged is an indexed checkpoint from which the state can read its idle accounts. It implements ledger.Storage.
@@ -92,23 +90,24 @@ func (p *Paged) readSummaries(stored *Checkpoint, segments *store.Segments, summ
 		return nil, err
 	}
 	opener, err := ledger.NewCheckpointOpener(config.Genesis, &stored.Header, newestManifest, p)
-	// The next summaries are read and their checksums verified while the opener takes the previous ones.
-	for records := [][][]byte(nil); err == nil && len(records)+len(summaries) > 0; {
-		previous, batch := records, summaries[:min(len(summaries), summaryBatchSize)]
-		summaries, records = summaries[len(batch):], make([][][]byte, len(batch))
-		errs := make([]error, 1+len(batch))
-		parallel.RunIndexes(config.CoreCount, len(errs), func(index int) {
-			if index > 0 {
-				records[index-1], errs[index] = readRecords(segments, batch[index-1])
-				return
+	// The next summary is read and its checksums verified while the opener takes the previous one.
+	var records [][]byte
+	for index := 0; err == nil && index <= len(summaries); index++ {
+		previous := records
+		var readErr error
+		parallel.Run(config.CoreCount, func() {
+			if index > 1 {
+				err = opener.AddIncrementSummary(previous, config.CoreCount)
 			}
-			for _, record := range slices.Concat(previous...) {
-				if errs[0] = opener.AddSummaryRecord(record); errs[0] != nil {
-					break
-				}
+			for position := 0; index == 1 && position < len(previous) && err == nil; position++ {
+				err = opener.AddSummaryRecord(previous[position])
+			}
+		}, func() {
+			if index < len(summaries) {
+				records, readErr = readRecords(segments, summaries[index])
 			}
 		})
-		err = cmp.Or(errs...)
+		err = cmp.Or(err, readErr)
 	}
 	var state *ledger.State
 	if err == nil {

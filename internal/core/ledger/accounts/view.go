@@ -35,9 +35,10 @@ type View struct {
 	// Roots has an element for each of Pages, or for each page. An increment's lacks the roots of links that have not changed.
 	Roots []commitment.Roots
 
-	table      *Table
-	selected   recordstore.IndexSet // The records of an increment.
-	savedCount atomic.Int64
+	table        *Table
+	selected     recordstore.IndexSet // The records of an increment.
+	partialPages recordstore.IndexSet // See CanBePartial.
+	savedCount   atomic.Int64
 
 	// The table's mutex guards the remaining fields.
 	savedSet     recordstore.IndexSet   // The records that are in savedRecords.
@@ -78,16 +79,24 @@ func (t *Table) NewIncrementView(stored *pagestore.Table, changes *ChangeSet) *V
 		}
 	}
 	v.selected.GrowSet(v.Size)
+	v.partialPages.GrowSet(recordstore.CountPages(v.Size))
+	hasSameLinks := func(pageIndex uint32) bool {
+		return !isMigrated && int(pageIndex) < changes.initialSize/pageLength && !changes.linkedPages.ContainsIndex(pageIndex)
+	}
 	for position, pageIndex := range v.Pages {
 		stored.PrefetchPage(v.Pages[min(position+prefetch.BatchSize, len(v.Pages)-1)])
 		if recordMask := changes.modified.GetPageMask(pageIndex) & v.getCommittedMask(pageIndex); recordMask != 0 {
-			v.selected.InsertPageMask(pageIndex, stored.SelectRecords(pageIndex, recordMask, maxExtentCount))
+			selectedMask, isWhole := stored.SelectRecords(pageIndex, recordMask, maxExtentCount)
+			// In another layout, changes lacks the links of the blocks that were speculative at its start.
+			if v.selected.InsertPageMask(pageIndex, selectedMask); !isWhole && tree.Layout == protocol.LayoutSplit && hasSameLinks(pageIndex) {
+				v.partialPages.InsertIndex(pageIndex)
+			}
 		}
 	}
 	v.Roots = make([]commitment.Roots, len(v.Pages))
 	v.register()
 	for position, pageIndex := range v.Pages {
-		if !isMigrated && int(pageIndex) < changes.initialSize/pageLength && !changes.linkedPages.ContainsIndex(pageIndex) {
+		if hasSameLinks(pageIndex) {
 			v.Roots[position].Links = protocol.Hash{}
 		}
 	}
@@ -157,6 +166,9 @@ func (v *View) GetRecordMask(pageIndex uint32) uint32 {
 	}
 	return v.selected.GetPageMask(pageIndex)
 }
+
+// CanBePartial reports whether an increment may omit the key hashes and link hashes of the page at pageIndex.
+func (v *View) CanBePartial(pageIndex uint32) bool { return v.partialPages.ContainsIndex(pageIndex) }
 
 // saveRecords keeps the earlier values of the records that a block is the first to modify, from firstPosition in undo on.
 func (v *View) saveRecords(undo *undoLog, firstPosition int) {

@@ -6,8 +6,8 @@ import "github.com/nalora/nalora/protocol/codec"
 // followed by any number of increments, and each of these parts consists of:
 //
 //   - a manifest, which in an increment names no account chunks;
-//   - the account chunks and the sorted address order, or in an increment the modified accounts. A downloaded
-//     snapshot also has sorted runs between its chunks, which nothing reads once it is complete;
+//   - the account chunks and the sorted address order, or in an increment the modified accounts, most as partial records.
+//     A downloaded snapshot also has sorted runs between its chunks, which nothing reads once it is complete;
 //   - a summary: the new segments of recent keys, the locations of the order's blocks or in an increment the prefixes
 //     of the created accounts, and a PageEntry for each extent;
 //   - a footer with the position of the summary.

@@ -59,15 +59,29 @@ func (e *Encoder) Reset(records *recordstore.Store, hasBlinds bool, recordCount 
 func (e *Encoder) EncodeExtent(firstIndex int, recordMask uint32) {
 	records, offset := e.coder.Store, len(e.Output.Buffer())
 	e.coder.CodeRecords(uint32(firstIndex), recordMask, &e.Output)
-	entry := Entry{
-		Extent:    Extent{Position: uint64(offset), ByteCount: uint32(len(e.Output.Buffer()) - offset), RecordMask: recordMask},
-		PageIndex: uint32((records.FirstLeaf + firstIndex) / recordstore.RecordsPerPage),
-	}
+	entry := e.newEntry(offset, firstIndex, recordMask)
 	for ; recordMask != 0 && records.Extensions[firstIndex/recordstore.RecordsPerPage] != nil; recordMask &= recordMask - 1 {
 		index := firstIndex + bits.TrailingZeros32(recordMask)
 		entry.HasLargeRecord = entry.HasLargeRecord || EstimateBytes(records, index, index+1) > maxRecordBytes
 	}
 	e.Entries = append(e.Entries, entry)
+}
+
+// EncodePartialExtent is EncodeExtent for records without an extension, whose key hashes and link hashes an earlier extent holds.
+func (e *Encoder) EncodePartialExtent(firstIndex int, recordMask uint32) {
+	offset := len(e.Output.Buffer())
+	e.Output.Reset(e.coder.Store.AppendPartialRecords(e.Output.Buffer(), uint32(firstIndex), recordMask))
+	entry := e.newEntry(offset, firstIndex, recordMask)
+	entry.size |= partialFlag
+	e.Entries = append(e.Entries, entry)
+}
+
+// newEntry returns the entry of Output from offset on.
+func (e *Encoder) newEntry(offset, firstIndex int, recordMask uint32) Entry {
+	return Entry{
+		Extent:    Extent{Position: uint64(offset), size: uint32(len(e.Output.Buffer()) - offset), RecordMask: recordMask},
+		PageIndex: uint32((e.coder.Store.FirstLeaf + firstIndex) / recordstore.RecordsPerPage),
+	}
 }
 
 // EncodeRange appends the records from begin up to end, as one extent for each page.

@@ -105,8 +105,8 @@ func (b *Batch) Read() error {
 func (r *reader) readSmallExtents() {
 	small, byteCount := r.smallExtents[:0], 0
 	for index, extent := range r.extents {
-		if extent.ByteCount <= maxSmallExtentBytes {
-			small, byteCount = append(small, extentPosition{extent.Position, index}), byteCount+int(extent.ByteCount)
+		if extent.CountBytes() <= maxSmallExtentBytes {
+			small, byteCount = append(small, extentPosition{extent.Position, index}), byteCount+int(extent.CountBytes())
 		}
 	}
 	slices.SortFunc(small, func(first, second extentPosition) int { return cmp.Compare(first.position, second.position) })
@@ -115,13 +115,13 @@ func (r *reader) readSmallExtents() {
 	for len(small) > 0 {
 		begin, end, count := small[0].position, small[0].position, 0
 		for ; count < len(small) && small[count].position-begin <= min(end-begin+maxGapBytes, maxMergedBytes); count++ {
-			end = max(end, small[count].position+uint64(r.extents[small[count].index].ByteCount))
+			end = max(end, small[count].position+uint64(r.extents[small[count].index].CountBytes()))
 		}
 		// A merged read can fail in a gap, or at the end of a file. readPage then reads each extent by itself.
 		if count > 1 && r.readRange(begin, end-begin) == nil {
 			for _, merged := range small[:count] {
 				offset := len(r.smallContent)
-				r.smallContent = append(r.smallContent, r.buffer[merged.position-begin:][:r.extents[merged.index].ByteCount]...)
+				r.smallContent = append(r.smallContent, r.buffer[merged.position-begin:][:r.extents[merged.index].CountBytes()]...)
 				r.contents[merged.index] = r.smallContent[offset:]
 			}
 		}
@@ -167,13 +167,16 @@ func (r *reader) readPage(page *Page, firstIndex uint32) error {
 	var coveredMask uint32
 	for index := page.firstExtent; index < page.endExtent; index++ {
 		extent, encoded := r.extents[index], r.contents[index]
-		if coveredMask |= extent.RecordMask; encoded == nil {
-			if err := r.readRange(extent.Position, uint64(extent.ByteCount)); err != nil {
+		if !extent.isPartial() {
+			coveredMask |= extent.RecordMask
+		}
+		if encoded == nil {
+			if err := r.readRange(extent.Position, uint64(extent.CountBytes())); err != nil {
 				return err
 			}
 			encoded = r.buffer
 		}
-		if err := r.decoder.decodeExtent(encoded, firstIndex, extent.RecordMask); err != nil {
+		if err := r.decoder.decodeExtent(encoded, firstIndex, extent); err != nil {
 			// The error is not wrapped, because damage can look like the encoding of a newer release.
 			return fmt.Errorf("%w: accounts at position %d: %s", checkpointio.ErrInvalidSnapshot, extent.Position, err.Error())
 		}
@@ -192,7 +195,15 @@ type extentDecoder struct {
 }
 
 // decodeExtent allocates nothing for records without an extension.
-func (d *extentDecoder) decodeExtent(encoded []byte, firstIndex, recordMask uint32) error {
+func (d *extentDecoder) decodeExtent(encoded []byte, firstIndex uint32, extent Extent) error {
+	recordMask := extent.RecordMask
+	if extent.isPartial() {
+		rest, err := d.coder.Store.DecodePartialRecords(encoded, firstIndex, recordMask)
+		if len(rest) > 0 {
+			return fmt.Errorf("%d bytes follow the partial records", len(rest))
+		}
+		return err
+	}
 	for ; recordMask != 0 && int(firstIndex)+bits.Len32(recordMask) <= d.coder.Store.Size; recordMask &= recordMask - 1 {
 		byteCount := d.coder.DecodePlain(firstIndex+uint32(bits.TrailingZeros32(recordMask)), encoded)
 		if byteCount == 0 {

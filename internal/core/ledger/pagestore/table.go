@@ -3,6 +3,7 @@ package pagestore
 import (
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/nalora/nalora/internal/core/ledger/addressorder"
 	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
@@ -21,6 +22,7 @@ type Table struct {
 	Order   addressorder.FrozenRun
 	// extents holds, by page and oldest first, the extents with the newest encoding of a record. The others are zero.
 	extents paged.Array[[MaxExtentCount]Extent]
+	mutex   sync.Mutex // Guards the next fields during concurrent calls of AddEntries.
 	// longLists replaces extents for the pages that have more: those that a snapshot splits, and those of an earlier release.
 	longLists  map[uint32][]Extent
 	largePages recordstore.IndexSet // The pages that have had an extent with a large record.
@@ -53,6 +55,8 @@ func (t *Table) listExtents(pageIndex uint32) []Extent {
 		count++
 	}
 	if count == 0 {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
 		if long, isLong := t.longLists[pageIndex]; isLong {
 			return long
 		}
@@ -67,7 +71,8 @@ func (t *Table) PrefetchPage(pageIndex uint32) {
 	}
 }
 
-// AddEntries adds the newest extents of pages in order, and drops those that they make obsolete.
+// AddEntries adds the newest extents of pages in order, and drops those that they make obsolete. Calls for different pages
+// may be concurrent.
 func (t *Table) AddEntries(entries []Entry) {
 	for position := range entries {
 		t.PrefetchPage(entries[min(position+prefetch.BatchSize, len(entries)-1)].PageIndex)
@@ -80,42 +85,61 @@ func (t *Table) addEntry(entry *Entry) {
 		return
 	}
 	if entry.HasLargeRecord {
+		t.mutex.Lock()
 		t.largePages.InsertIndex(entry.PageIndex)
+		t.mutex.Unlock()
 	}
-	extents, coveredMask := t.listExtents(entry.PageIndex), entry.RecordMask
+	var newer coverage
+	extents := t.listExtents(entry.PageIndex)
 	wasLong := len(extents) > MaxExtentCount
+	newer.addExtent(entry.Extent)
 	for position := len(extents) - 1; position >= 0; position-- {
-		recordMask := extents[position].RecordMask
-		if recordMask&^coveredMask == 0 {
+		if !newer.addExtent(extents[position]) {
 			extents = slices.Delete(extents, position, position+1)
 		}
-		coveredMask |= recordMask
 	}
-	switch extents = append(extents, entry.Extent); {
-	case len(extents) > MaxExtentCount:
+	if extents = append(extents, entry.Extent); len(extents) <= MaxExtentCount && !wasLong {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(extents) > MaxExtentCount {
 		t.longLists[entry.PageIndex], *t.extents.GetElement(entry.PageIndex) = extents, [MaxExtentCount]Extent{}
-	case wasLong:
+	} else {
 		copy(t.extents.GetElement(entry.PageIndex)[:], extents)
 		delete(t.longLists, entry.PageIndex)
 	}
 }
 
+// coverage holds the records of some extents of one page, and those of them that are whole.
+type coverage struct{ recordMask, wholeMask uint32 }
+
+// addExtent takes an extent that is older than the others, and reports whether a read needs it.
+func (c *coverage) addExtent(extent Extent) (isNeeded bool) {
+	isNeeded = extent.RecordMask&^c.recordMask != 0
+	if c.recordMask |= extent.RecordMask; !extent.isPartial() {
+		isNeeded = extent.RecordMask&^c.wholeMask != 0
+		c.wholeMask |= extent.RecordMask
+	}
+	return isNeeded
+}
+
 // SelectRecords returns the records that the next extent of the page at pageIndex must hold: those in modifiedMask, and those
 // whose repetition leaves the page with at most maxExtentCount extents. It then also repeats each further extent that is no larger
-// than the new one, so that a record is repeated only a logarithmic number of times.
-func (t *Table) SelectRecords(pageIndex, modifiedMask uint32, maxExtentCount int) (recordMask uint32) {
+// than the new one, so that a record is repeated only a logarithmic number of times. isWhole means that the extent must not be partial.
+func (t *Table) SelectRecords(pageIndex, modifiedMask uint32, maxExtentCount int) (recordMask uint32, isWhole bool) {
 	if int(pageIndex) >= t.extents.Len() {
-		return modifiedMask
+		return modifiedMask, true
 	}
 	extents, recordMask := t.listExtents(pageIndex), modifiedMask
 	if len(extents) < maxExtentCount {
-		return recordMask
+		return recordMask, false
 	}
 	for position, extent := range slices.Backward(extents) {
 		if position+1 < maxExtentCount && bits.OnesCount32(extent.RecordMask&^recordMask) > bits.OnesCount32(recordMask) {
 			break
 		}
-		recordMask |= extent.RecordMask
+		recordMask, isWhole = recordMask|extent.RecordMask, isWhole || !extent.isPartial()
 	}
-	return recordMask
+	return recordMask, isWhole
 }

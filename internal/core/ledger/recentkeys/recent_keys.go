@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/core/ledger/hashtable"
+	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -47,12 +48,13 @@ type Segment struct {
 func (s *Segment) Code(c *codec.Codec) {
 	c.Tag(TagSegment)
 	if c.IsDecoding() {
-		codec.List(c, &s.keys, maxSegmentKeys, func(recent *Key, c *codec.Codec) {
-			var encodedIndex [4]byte
-			c.Fixed(encodedIndex[:])
-			c.Fixed(recent.PaymentKey[:])
-			recent.AccountIndex = binary.BigEndian.Uint32(encodedIndex[:])
-		})
+		var encoded []byte
+		c.Alias(&encoded, c.Length(0, maxSegmentKeys)*encodedKeyBytes)
+		s.keys = make([]Key, len(encoded)/encodedKeyBytes)
+		for index := range s.keys {
+			field := encoded[index*encodedKeyBytes:]
+			s.keys[index] = Key{protocol.PaymentKey(field[4:]), binary.BigEndian.Uint32(field)}
+		}
 		return
 	}
 	c.Length(len(s.keys), maxSegmentKeys)
@@ -103,8 +105,8 @@ type Index struct {
 	isCapacityFixed bool
 }
 
-// NewIndex returns the index of queue, whose segments must have their keys.
-func NewIndex(genesis *protocol.Genesis, queue Queue) *Index {
+// NewIndex returns the index of queue, whose segments must have their keys. It uses at most coreCount cores.
+func NewIndex(genesis *protocol.Genesis, queue Queue, coreCount int) *Index {
 	capacity := int(cmp.Or(genesis.RecentKeys, protocol.MaxRecentKeys))
 	segmentLength := (capacity + baseSegmentCount - 1) / baseSegmentCount
 	r := &Index{
@@ -112,7 +114,12 @@ func NewIndex(genesis *protocol.Genesis, queue Queue) *Index {
 		set: hashtable.NewSet(len(queue)*segmentLength, maxLoad), counts: hashtable.NewSet(0, maxLoad),
 		isCapacityFixed: genesis.RecentKeys != 0,
 	}
-	r.visitKeys(queue, 0, r.insertKey)
+	parallel.Run(coreCount,
+		func() {
+			r.visitPrefetchedKeys(queue, 0, r.prefetchCount, func(recent *Key, _ uint32) { r.incrementCount(recent) })
+		},
+		func() { r.visitPrefetchedKeys(queue, 0, r.prefetchSlot, r.insertSlot) },
+	)
 	return r
 }
 
@@ -145,17 +152,31 @@ func (r *Index) CountKeys(accountIndex uint32) uint64 {
 
 // PrefetchKey prefetches what the other methods read for recent.
 func (r *Index) PrefetchKey(recent *Key) {
-	prefetch.Value(r.set.GetFirstSlot(r.hashKey(recent)))
+	r.prefetchSlot(recent)
+	r.prefetchCount(recent)
+}
+
+func (r *Index) prefetchSlot(recent *Key) { prefetch.Value(r.set.GetFirstSlot(r.hashKey(recent))) }
+
+func (r *Index) prefetchCount(recent *Key) {
 	prefetch.Value(r.counts.GetFirstSlot(r.hashAccount(recent.AccountIndex)))
 }
 
 func (r *Index) insertKey(recent *Key, sequence uint32) {
+	r.incrementCount(recent)
+	r.insertSlot(recent, sequence)
+}
+
+func (r *Index) incrementCount(recent *Key) {
 	hash := r.hashAccount(recent.AccountIndex)
 	if count := r.counts.FindSlot(hash); count.Hash != 0 {
 		count.Value++
 	} else {
 		r.counts.InsertSlot(hashtable.Slot{Hash: hash, Value: 1})
 	}
+}
+
+func (r *Index) insertSlot(recent *Key, sequence uint32) {
 	r.set.InsertSlot(hashtable.Slot{Hash: r.hashKey(recent), Value: sequence})
 }
 
@@ -170,11 +191,16 @@ func (r *Index) deleteKey(recent *Key, sequence uint32) {
 
 // visitKeys calls visitKey for the keys of segments from firstOffset on. The first key of segments must have firstSequence.
 func (r *Index) visitKeys(segments Queue, firstOffset int, visitKey func(recent *Key, sequence uint32)) {
+	r.visitPrefetchedKeys(segments, firstOffset, r.PrefetchKey, visitKey)
+}
+
+// visitPrefetchedKeys is visitKeys with the prefetch that visitKey needs.
+func (r *Index) visitPrefetchedKeys(segments Queue, firstOffset int, prefetchKey func(*Key), visitKey func(*Key, uint32)) {
 	for index := firstOffset / r.segmentLength; index < len(segments); index++ {
 		keys, segmentOffset := segments[index].keys, index*r.segmentLength
 		for position := max(0, firstOffset-segmentOffset); position < len(keys); position++ {
 			if position+2*prefetch.BatchSize < len(keys) {
-				r.PrefetchKey(&keys[position+2*prefetch.BatchSize])
+				prefetchKey(&keys[position+2*prefetch.BatchSize])
 			}
 			visitKey(&keys[position], r.firstSequence+uint32(segmentOffset+position))
 		}

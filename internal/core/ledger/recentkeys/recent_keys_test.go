@@ -15,7 +15,7 @@ import (
 
 func TestRecentKeysMatchAMapAndStopGrowing(t *testing.T) {
 	for _, hasher := range []hashtable.Hasher{hashtable.NewHasher(), {}} { // Without seeds, all keys of this test have one hash.
-		random, keys := rand.New(rand.NewPCG(1, 2)), NewIndex(&protocol.Genesis{RecentKeys: 300}, nil)
+		random, keys := rand.New(rand.NewPCG(1, 2)), NewIndex(&protocol.Genesis{RecentKeys: 300}, nil, 1)
 		keys.hasher, keys.firstSequence = hasher, math.MaxUint32-1000
 		var changes []Change
 		for range 600 {
@@ -53,7 +53,7 @@ func TestRecentKeysMatchAMapAndStopGrowing(t *testing.T) {
 
 func TestKeysBeyondTheBaseCapacityStayForTheirLifetime(t *testing.T) {
 	const lifetime, blockKeyCount = 20 * time.Second, 8 * maxSegmentKeys
-	keys, blockTime, addedCount := NewIndex(new(protocol.Genesis), nil), protocol.Timestamp(1), uint32(0)
+	keys, blockTime, addedCount := NewIndex(new(protocol.Genesis), nil, 1), protocol.Timestamp(1), uint32(0)
 	makeKey := func(number uint32) Key { return Key{protocol.PaymentKey{1, byte(number)}, 1 + number>>8} }
 	executeBlocks := func(count, keyCount int, interval time.Duration) {
 		for range count {
