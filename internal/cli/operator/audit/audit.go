@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -127,6 +128,9 @@ func verifyChainsOnce(
 		}
 	}()
 	concurrency := divideMemoryLimit(configs)
+	for index := range configs {
+		configs[index].CoreCount = max(1, runtime.GOMAXPROCS(0)/concurrency)
+	}
 	var opening errgroup.Group
 	opening.SetLimit(concurrency)
 	for index, config := range configs {

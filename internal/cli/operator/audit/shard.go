@@ -14,6 +14,7 @@ import (
 	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/core/chain/checkpoint"
 	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 )
@@ -59,13 +60,16 @@ func openShard(config chain.Config) (*shardAuditor, error) {
 }
 
 func (a *shardAuditor) auditShard(ctx context.Context, checks []ShardCheck, reportProgress func(blockCount uint64)) error {
-	var loadErr error
-	a.state, loadErr = a.chain.LoadOldestState() // A running node replaces its checkpoint during the other checks.
+	var loadErr, damageErr error
+	parallel.Run(a.config.CoreCount,
+		func() { a.state, loadErr = a.chain.LoadOldestState() }, // A running node replaces its checkpoint during the other checks.
+		func() { damageErr = a.checkDamage(ctx) },
+	)
 	defer func() {
 		a.state.Close()
 		a.state = nil
 	}()
-	if err := cmp.Or(a.checkDamage(ctx), loadErr); err != nil {
+	if err := cmp.Or(damageErr, loadErr); err != nil {
 		return err
 	}
 	if err := a.export.checkStart(&a.state.Committed().Header); err != nil {
@@ -86,6 +90,9 @@ func (a *shardAuditor) auditShard(ctx context.Context, checks []ShardCheck, repo
 			return err
 		}
 		a.otherUnchecked = append(a.otherUnchecked, unchecked...)
+	}
+	if a.state.SetCoreCount(a.config.CoreCount); a.export == nil {
+		a.state.OmitReceipts()
 	}
 	start := a.state.Committed()
 	a.report.ExecutedFrom = start.Header.Height
@@ -183,18 +190,13 @@ func (a *shardAuditor) verifyBlocks(
 	ctx context.Context, documents []*protocol.StakeDocument, signatures *errgroup.Group, reportProgress func(uint64),
 ) error {
 	var transactions []*protocol.Transaction
-	for height := a.findReadableHeight(1); height <= a.tip.Header.Height; height = a.findReadableHeight(height) {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if height > a.state.Committed().Header.Height+1 {
+	for run := range a.readRuns(ctx, documents) {
+		if run.firstHeight > a.state.Committed().Header.Height+1 {
 			return errOvertaken
 		}
-		blocks, err := a.readBlocks(height, documents)
-		if err != nil && a.config.Archive == nil && a.chain.ApplyOwnerDeletions() == nil && height < a.chain.GetFirstHeight() {
-			continue
-		} else if err != nil {
-			return fmt.Errorf("blocks from height %d: %w", height, err)
+		blocks, err := run.getBlocks()
+		if err != nil {
+			return fmt.Errorf("blocks from height %d: %w", run.firstHeight, err)
 		}
 		for _, block := range blocks {
 			if err := a.executeBlock(block); err != nil {
@@ -212,11 +214,12 @@ func (a *shardAuditor) verifyBlocks(
 			signatures.Go(func() error { return verifySignatures(batch) })
 			transactions = nil
 		}
-		height += uint64(len(blocks))
 		a.report.BlockCount += uint64(len(blocks))
 		reportProgress(uint64(len(blocks)))
 	}
-	if a.state.Committed().Header.Height < a.tip.Header.Height {
+	if err := ctx.Err(); err != nil {
+		return err
+	} else if a.state.Committed().Header.Height < a.tip.Header.Height {
 		return errOvertaken
 	}
 	return verifySignatures(transactions)
@@ -228,23 +231,6 @@ func verifySignatures(transactions []*protocol.Transaction) error {
 			ErrViolation, protocol.ErrInvalidSignature, transactions[invalidIndexes[0]].ID)
 	}
 	return nil
-}
-
-// readBlocks returns the blocks from height up to the next certificate, which it verifies. An archived block has no certificate: its
-// hash, which VerifyAncestry has connected to the certified tip, proves it.
-func (a *shardAuditor) readBlocks(height uint64, documents []*protocol.StakeDocument) ([]*protocol.Block, error) {
-	run, err := a.chain.ReadRun(height, 1)
-	if errors.Is(err, chain.ErrUnavailable) && a.config.Archive != nil {
-		block, err := a.config.Archive.ReadBlock(a.chain, height)
-		return []*protocol.Block{block}, err
-	} else if err != nil {
-		return nil, err
-	}
-	blocks, err := run.Verify(a.tip.Header.Network, documents[min(run.Last.Certified.Header.Epoch, a.tip.Header.Epoch)])
-	if err == nil && blocks[0].Header.Height != height {
-		err = fmt.Errorf("%w: the stored block has height %d", ErrViolation, blocks[0].Header.Height)
-	}
-	return blocks, err
 }
 
 // executeBlock re-executes a block above the oldest state.
