@@ -18,6 +18,9 @@ import (
 // largeStateFactor is the size of a large state, as a multiple of Limits.IncrementBytes.
 const largeStateFactor = 64
 
+// checkpointsPerFallback is the size that all checkpoints may have together, as a multiple of Limits.MaxFallbackBytes.
+const checkpointsPerFallback = 10
+
 // checkpointStepInterval spaces the steps of a checkpoint, so that it takes a small share of a busy core.
 const checkpointStepInterval = 100 * time.Millisecond
 
@@ -158,13 +161,23 @@ func (c *Chain) isSnapshotDue() bool {
 	logEnd := c.store.BlockLog.GetEnd()
 	byteCount := max(logEnd-min(logEnd, m.lastSnapshot.replayPosition), m.current.Bytes-m.lastSnapshot.bytes)
 	blockLimit := limits.CheckpointBlocks * max(1, m.lastSnapshot.bytes/limits.CheckpointBytes)
-	maxByteCount := max(2*limits.CheckpointBytes, limits.MaxFallbackBytes)
+	maxByteCount := max(2*limits.CheckpointBytes, limits.computeIncrementRoom(m.lastSnapshot.bytes))
 	if m.current.changes == nil {
 		blockLimit, maxByteCount = min(blockLimit, limits.ReplayBlocks), 2*limits.CheckpointBytes
 	}
 	blockShare := float64(height-m.lastSnapshot.height) / float64(blockLimit)
 	byteShare := float64(byteCount) / float64(min(maxByteCount, max(limits.CheckpointBytes, m.lastSnapshot.bytes)))
 	return max(blockShare, byteShare) >= 1-c.config.CheckpointStagger/4
+}
+
+// computeIncrementRoom returns the size to which the increments of a snapshot of snapshotBytes may grow on a limited disk. Without a
+// fallback, two snapshots exist at a time, and the increments grow by half while the second is written.
+func (l *Limits) computeIncrementRoom(snapshotBytes uint64) uint64 {
+	if snapshotBytes <= l.MaxFallbackBytes {
+		return l.MaxFallbackBytes
+	}
+	totalBytes := checkpointsPerFallback * l.MaxFallbackBytes
+	return max(l.MaxFallbackBytes, (totalBytes-min(totalBytes, 2*snapshotBytes))*2/3)
 }
 
 func (c *Chain) isIncrementDue(now time.Time) bool {

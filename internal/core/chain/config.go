@@ -78,7 +78,7 @@ type Limits struct {
 	MirrorBytes uint64
 	// A snapshot starts after CheckpointBlocks blocks (4,096) for each CheckpointBytes (128 MiB) of the previous one. It also starts
 	// once the block log or the increments have grown by the previous one's size, but at least by CheckpointBytes.
-	// At most it waits for twice that, or for MaxFallbackBytes if that is more and the state is large.
+	// At most it waits for twice that, or for what MaxFallbackBytes leaves to increments if that is more and the state is large.
 	CheckpointBlocks, CheckpointBytes uint64
 	// ReplayBlocks (1,024) lowers that number of blocks for a state without increments, whose restart replays all of them.
 	ReplayBlocks uint64

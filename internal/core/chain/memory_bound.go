@@ -40,6 +40,7 @@ func (c *Chain) countServedRecords() (count int) {
 
 // limitResidents applies GetResidentLimit, less what downloads take of the same memory.
 func (c *Chain) limitResidents() {
+	c.checkpoints.ReserveRecentKeys(c.state.EstimateRecentKeyBytes())
 	sharedLimit := c.checkpoints.ApplyMemoryLimit(math.MaxInt32, checkpoint.BytesPerResidentAccount)
 	if c.isGenesisPaged() {
 		sharedLimit = sharedLimit * 2 / 5

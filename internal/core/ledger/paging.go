@@ -62,6 +62,9 @@ func (s *State) CountResidentAccounts() int { return s.accounts.CountResidents()
 // the new ones.
 func (s *State) CountPinnedRecords() int { return s.accounts.CountPinnedRecords() }
 
+// EstimateRecentKeyBytes returns the memory of the recent payment keys, which grows with the rate of keyed transfers.
+func (s *State) EstimateRecentKeyBytes() uint64 { return s.recentKeys.EstimateBytes() }
+
 // IsNonResident reports whether address is of this shard, and its account does not exist or is not in memory.
 func (s *State) IsNonResident(address *protocol.Address) bool {
 	return s.accounts.IsNonResident(address)

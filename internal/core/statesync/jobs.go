@@ -20,7 +20,7 @@ const (
 	// computeServedRate adapts it to the load. Half of the burst admits a snapshot.
 	servedBytesPerSecond = 24 << 20
 	// Each core beyond the first adds coreBytesPerSecond, which takes about a quarter of it for a snapshot.
-	coreBytesPerSecond = 64 << 20
+	coreBytesPerSecond = 128 << 20
 	servedBurstBytes   = 64 << 20
 	// Each of those cores also admits responses that are larger by coreWindowBytes.
 	coreWindowBytes = 5 << 20

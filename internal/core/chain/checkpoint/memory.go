@@ -31,9 +31,13 @@ func (s *Store) ApplyMemoryLimit(count int, itemBytes uint64) int {
 		return count
 	}
 	limitBytes, stateCount := s.config.GetMemoryLimit(), 1+uint64(s.secondStateCount.Load())
-	reservedBytes := reservedMemoryBytes + s.config.ReservedBytes + stateCount*absentAccountBytes*s.config.CountAccounts()
+	reservedBytes := reservedMemoryBytes + s.config.ReservedBytes +
+		stateCount*(absentAccountBytes*s.config.CountAccounts()+s.recentKeyBytes.Load())
 	return int(min(uint64(count), max(MinRecordLimit, (limitBytes-min(limitBytes, reservedBytes))/stateCount/itemBytes)))
 }
+
+// ReserveRecentKeys makes ApplyMemoryLimit reserve byteCount for the recent payment keys of each state.
+func (s *Store) ReserveRecentKeys(byteCount uint64) { s.recentKeyBytes.Store(byteCount) }
 
 // GetResidentLimit returns the number of accounts that may stay in memory.
 func (s *Store) GetResidentLimit() int {

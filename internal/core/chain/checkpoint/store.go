@@ -48,6 +48,7 @@ type Config struct {
 type Store struct {
 	config           Config
 	secondStateCount atomic.Int64  // Of the open SecondState values.
+	recentKeyBytes   atomic.Uint64 // Of the chain's state.
 	scratchCount     atomic.Uint64 // Of all checkpoints that they have started.
 }
 

@@ -150,6 +150,12 @@ func (r *Index) CountKeys(accountIndex uint32) uint64 {
 	return uint64(r.counts.FindSlot(r.hashAccount(accountIndex)).Value)
 }
 
+// EstimateBytes returns the memory of the keys and of their hash tables.
+func (r *Index) EstimateBytes() uint64 {
+	const slotBytes = 8
+	return uint64(len(r.Queue)*r.segmentLength*encodedKeyBytes + (r.set.CountSlots()+r.counts.CountSlots())*slotBytes)
+}
+
 // PrefetchKey prefetches what the other methods read for recent.
 func (r *Index) PrefetchKey(recent *Key) {
 	r.prefetchSlot(recent)
