@@ -89,7 +89,7 @@ var mutations = []mutation{
 	},
 	{
 		"recent keys lost in a snapshot", TagExactlyOnce, "internal/core/ledger/manifest.go",
-		"recentkeys.NewIndex(genesis, m.keyQueue)", "recentkeys.NewIndex(genesis, nil)",
+		"recentkeys.NewIndex(genesis, m.keyQueue, coreCount)", "recentkeys.NewIndex(genesis, nil, coreCount)",
 	},
 	{
 		"key conflict reported as not executed", TagExactlyOnce, "lightclient/result.go",
