@@ -106,7 +106,9 @@ func (n *Node) openArchive(ctx context.Context) (err error) {
 func (n *Node) createArchiver(receipts coldstore.ReceiptSource) {
 	delay := time.Duration(n.getStagger() * float64(gatewayUploadDelay))
 	exporter := restore.NewExporter(n.observed, n.Loop)
+	var maxWindowBytes uint64
 	if receipts == nil {
+		maxWindowBytes = n.Budget.GetUsage().BudgetBytes / maxWindowsPerBudget
 		exporter = nil // A validator needs its core for votes.
 		delay = time.Duration((1 + n.getStagger()) * float64(validatorUploadDelay))
 	}
@@ -114,6 +116,7 @@ func (n *Node) createArchiver(receipts coldstore.ReceiptSource) {
 		Chain: n.observed, Receipts: receipts, NodeKey: n.Key.PublicKey(), UploadDelay: delay, StandbyDelay: standbyDelay,
 		ExportSnapshot:  exporter,
 		WindowBytes:     n.Budget.GetUsage().BudgetBytes / windowsPerBudget,
+		MaxWindowBytes:  maxWindowBytes,
 		IsBudgetReached: func() bool { return n.Budget.GetUsage().IsReached() },
 		SegmentSpan:     time.Duration(n.Config.Testing.ArchiveSegmentMillis) * time.Millisecond,
 	})

@@ -19,7 +19,9 @@ const (
 	windowsPerBudget     = 32
 	checkpointsPerBudget = 16
 	filesPerBudget       = 128
-	diskWarningTime      = 14 * 24 * time.Hour
+	// The newest blocks of a validator with a large state take more.
+	maxWindowsPerBudget = 8
+	diskWarningTime     = 14 * 24 * time.Hour
 )
 
 // GetMaxFileBytes returns the size of a log file at which deleting whole files wastes little of the disk budget.

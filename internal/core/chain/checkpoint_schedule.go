@@ -19,7 +19,7 @@ import (
 const largeStateFactor = 64
 
 // checkpointsPerFallback is the size that all checkpoints may have together, as a multiple of Limits.MaxFallbackBytes.
-const checkpointsPerFallback = 10
+const checkpointsPerFallback = 9
 
 // checkpointStepInterval spaces the steps of a checkpoint, so that it takes a small share of a busy core.
 const checkpointStepInterval = 100 * time.Millisecond

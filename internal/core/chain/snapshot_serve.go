@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/core/chain/outbox"
 	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -207,15 +209,37 @@ func (s *servedSnapshot) getLayout() snapshotLayout {
 func (c *Chain) encodeParts(snapshot *servedSnapshot, spilled *spill, request PartRequest) (parts PartList, err error) {
 	layout := snapshot.getLayout()
 	var byteCount uint64
-	for id, isFound := request.PartID, true; isFound && byteCount < request.MinBytes; id, isFound = layout.findNextPart(id) {
-		part, err := c.encodePart(snapshot, spilled, id)
+	for id, isFound := request.PartID, true; isFound && byteCount < request.MinBytes; {
+		// A batch has as many chunks as cannot complete the response before the last of them.
+		batch := []PartID{id}
+		for id, isFound = layout.findNextPart(id); isFound && batch[0].Kind == PartChunk && id.Kind == PartChunk &&
+			byteCount+uint64(len(batch))*ledger.MaxChunkBytes < request.MinBytes; id, isFound = layout.findNextPart(id) {
+			batch = append(batch, id)
+		}
+		encoded, err := c.encodeBatch(snapshot, spilled, batch)
 		if err != nil {
 			return nil, err
 		}
-		parts = append(parts, part)
-		byteCount += uint64(len(part))
+		for _, part := range encoded {
+			parts, byteCount = append(parts, part), byteCount+uint64(len(part))
+		}
 	}
 	return parts, nil
+}
+
+// encodeBatch leaves one core to the event loop. It moves a panic with ledger.ErrUnreadableState to the caller's goroutine.
+func (c *Chain) encodeBatch(snapshot *servedSnapshot, spilled *spill, batch []PartID) (PartList, error) {
+	parts, errs, readErrs := make(PartList, len(batch)), make([]error, len(batch)), make([]error, len(batch))
+	parallel.RunIndexes(c.config.CoreCount-1, len(batch), func(index int) {
+		readErrs[index] = ledger.CatchUnreadableState(func() error {
+			parts[index], errs[index] = c.encodePart(snapshot, spilled, batch[index])
+			return nil
+		})
+	})
+	if err := cmp.Or(readErrs...); err != nil {
+		panic(err)
+	}
+	return parts, cmp.Or(errs...)
 }
 
 func (c *Chain) encodePart(snapshot *servedSnapshot, spilled *spill, id PartID) ([]byte, error) {

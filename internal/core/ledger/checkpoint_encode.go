@@ -164,7 +164,8 @@ func (e *CheckpointEncoder) encodeModifiedRecords() []byte {
 		c.ExtensibleTag(checkpointio.TagModifiedRecords, view.Layout == protocol.LayoutSplit)
 		for c.Varint(&span); len(pages) > 0 && len(c.Buffer()) < MaxChunkBytes; pages, e.nextPage = pages[1:], e.nextPage+1 {
 			pageOffset, recordMask := uint8(pages[0]%accounts.PagesPerSpan), view.GetRecordMask(pages[0])
-			if firstIndex := int(pageOffset) * pageLength; view.CanBePartial(pages[0]) && !records.HasExtensions(uint32(firstIndex), recordMask) {
+			firstIndex := int(pageOffset) * pageLength
+			if view.CanBePartial(pages[0]) && !records.HasExtensions(uint32(firstIndex), recordMask) {
 				c.Reset(binary.BigEndian.AppendUint32(append(c.Buffer(), pageOffset|partialPageFlag), recordMask))
 				e.records.EncodePartialExtent(firstIndex, recordMask)
 			} else {

@@ -126,7 +126,8 @@ func (d *pageEntryDecoder) Code(c *codec.Codec) {
 				c.Failf("%w", err)
 				return
 			} else if uint64(entry.PageIndex) >= uint64(len(d.pageRoots)) || entry.CountBytes() > pageLength*MaxChunkBytes {
-				c.Failf("extent of %d bytes of page %d does not fit a state of %d pages", entry.CountBytes(), entry.PageIndex, len(d.pageRoots))
+				c.Failf("extent of %d bytes of page %d does not fit a state of %d pages",
+					entry.CountBytes(), entry.PageIndex, len(d.pageRoots))
 				return
 			}
 			prefetch.Value(&d.pageRoots[entry.PageIndex])

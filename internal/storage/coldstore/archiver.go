@@ -48,7 +48,10 @@ type ArchiverConfig struct {
 	ExportSnapshot SnapshotExporter
 	// WindowBytes is the size of the newest blocks, which are released only while IsBudgetReached, if set, holds. A gateway without
 	// room adds no blocks, so its window would never move.
-	WindowBytes     uint64
+	WindowBytes uint64
+	// MaxWindowBytes lets the window grow to half of a snapshot, so that it holds the blocks that a peer replays faster than it
+	// downloads that, and those that are added during such a download.
+	MaxWindowBytes  uint64
 	IsBudgetReached func() bool
 	// UploadDelay, in block time, lets another node upload a complete segment first.
 	UploadDelay time.Duration
@@ -237,7 +240,8 @@ func (a *Archiver) isOutsideWindow(end uint64) bool {
 		return false
 	}
 	laterBytes := source.EstimateBytesFrom(end)
-	return !source.IsHistoryComplete() || laterBytes == 0 || laterBytes >= a.config.WindowBytes || a.isBudgetReached()
+	windowBytes := max(a.config.WindowBytes, min(a.config.MaxWindowBytes, source.EstimateSnapshotBytes()/2))
+	return !source.IsHistoryComplete() || laterBytes == 0 || laterBytes >= windowBytes || a.isBudgetReached()
 }
 
 func (a *Archiver) isBudgetReached() bool {

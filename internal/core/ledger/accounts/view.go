@@ -88,7 +88,8 @@ func (t *Table) NewIncrementView(stored *pagestore.Table, changes *ChangeSet) *V
 		if recordMask := changes.modified.GetPageMask(pageIndex) & v.getCommittedMask(pageIndex); recordMask != 0 {
 			selectedMask, isWhole := stored.SelectRecords(pageIndex, recordMask, maxExtentCount)
 			// In another layout, changes lacks the links of the blocks that were speculative at its start.
-			if v.selected.InsertPageMask(pageIndex, selectedMask); !isWhole && tree.Layout == protocol.LayoutSplit && hasSameLinks(pageIndex) {
+			v.selected.InsertPageMask(pageIndex, selectedMask)
+			if !isWhole && tree.Layout == protocol.LayoutSplit && hasSameLinks(pageIndex) {
 				v.partialPages.InsertIndex(pageIndex)
 			}
 		}
