@@ -82,6 +82,10 @@ const (
 	RefusalCode_REFUSAL_CODE_DAILY_LIMIT RefusalCode = 27
 	// The response needs the archive. Repeat the element in a request without skip_archive.
 	RefusalCode_REFUSAL_CODE_ARCHIVE_SKIPPED RefusalCode = 28
+	// The terms of the authorization do not permit the capture.
+	RefusalCode_REFUSAL_CODE_CAPTURE_NOT_PERMITTED RefusalCode = 40
+	// The payer of a mandate lacks the funds or the daily limit for the capture, or has replaced its key.
+	RefusalCode_REFUSAL_CODE_CAPTURE_UNFUNDED RefusalCode = 41
 )
 
 // Enum value maps for RefusalCode.
@@ -116,37 +120,41 @@ var (
 		26: "REFUSAL_CODE_FROZEN",
 		27: "REFUSAL_CODE_DAILY_LIMIT",
 		28: "REFUSAL_CODE_ARCHIVE_SKIPPED",
+		40: "REFUSAL_CODE_CAPTURE_NOT_PERMITTED",
+		41: "REFUSAL_CODE_CAPTURE_UNFUNDED",
 	}
 	RefusalCode_value = map[string]int32{
-		"REFUSAL_CODE_UNSPECIFIED":        0,
-		"REFUSAL_CODE_MALFORMED":          1,
-		"REFUSAL_CODE_TOO_LARGE":          2,
-		"REFUSAL_CODE_WRONG_NETWORK":      3,
-		"REFUSAL_CODE_WRONG_SHARD":        4,
-		"REFUSAL_CODE_UNKNOWN_SHARD":      5,
-		"REFUSAL_CODE_INVALID_AMOUNT":     6,
-		"REFUSAL_CODE_INVALID_NONCE":      7,
-		"REFUSAL_CODE_INVALID_PAYLOAD":    8,
-		"REFUSAL_CODE_INVALID_SIGNATURE":  9,
-		"REFUSAL_CODE_WRONG_KEY":          10,
-		"REFUSAL_CODE_UNKNOWN_SENDER":     11,
-		"REFUSAL_CODE_CANNOT_PAY_FEE":     12,
-		"REFUSAL_CODE_EXPIRED":            13,
-		"REFUSAL_CODE_VALIDITY_TOO_LONG":  14,
-		"REFUSAL_CODE_SENDER_LIMIT":       15,
-		"REFUSAL_CODE_OVERLOADED":         16,
-		"REFUSAL_CODE_RATE_LIMITED":       17,
-		"REFUSAL_CODE_NOT_CAUGHT_UP":      18,
-		"REFUSAL_CODE_HISTORY_INCOMPLETE": 19,
-		"REFUSAL_CODE_INVALID_TOKEN":      20,
-		"REFUSAL_CODE_NOT_FOUND":          21,
-		"REFUSAL_CODE_PENDING":            22,
-		"REFUSAL_CODE_INTERNAL":           23,
-		"REFUSAL_CODE_STALE_POINT":        24,
-		"REFUSAL_CODE_FEE_ABOVE_LIMIT":    25,
-		"REFUSAL_CODE_FROZEN":             26,
-		"REFUSAL_CODE_DAILY_LIMIT":        27,
-		"REFUSAL_CODE_ARCHIVE_SKIPPED":    28,
+		"REFUSAL_CODE_UNSPECIFIED":           0,
+		"REFUSAL_CODE_MALFORMED":             1,
+		"REFUSAL_CODE_TOO_LARGE":             2,
+		"REFUSAL_CODE_WRONG_NETWORK":         3,
+		"REFUSAL_CODE_WRONG_SHARD":           4,
+		"REFUSAL_CODE_UNKNOWN_SHARD":         5,
+		"REFUSAL_CODE_INVALID_AMOUNT":        6,
+		"REFUSAL_CODE_INVALID_NONCE":         7,
+		"REFUSAL_CODE_INVALID_PAYLOAD":       8,
+		"REFUSAL_CODE_INVALID_SIGNATURE":     9,
+		"REFUSAL_CODE_WRONG_KEY":             10,
+		"REFUSAL_CODE_UNKNOWN_SENDER":        11,
+		"REFUSAL_CODE_CANNOT_PAY_FEE":        12,
+		"REFUSAL_CODE_EXPIRED":               13,
+		"REFUSAL_CODE_VALIDITY_TOO_LONG":     14,
+		"REFUSAL_CODE_SENDER_LIMIT":          15,
+		"REFUSAL_CODE_OVERLOADED":            16,
+		"REFUSAL_CODE_RATE_LIMITED":          17,
+		"REFUSAL_CODE_NOT_CAUGHT_UP":         18,
+		"REFUSAL_CODE_HISTORY_INCOMPLETE":    19,
+		"REFUSAL_CODE_INVALID_TOKEN":         20,
+		"REFUSAL_CODE_NOT_FOUND":             21,
+		"REFUSAL_CODE_PENDING":               22,
+		"REFUSAL_CODE_INTERNAL":              23,
+		"REFUSAL_CODE_STALE_POINT":           24,
+		"REFUSAL_CODE_FEE_ABOVE_LIMIT":       25,
+		"REFUSAL_CODE_FROZEN":                26,
+		"REFUSAL_CODE_DAILY_LIMIT":           27,
+		"REFUSAL_CODE_ARCHIVE_SKIPPED":       28,
+		"REFUSAL_CODE_CAPTURE_NOT_PERMITTED": 40,
+		"REFUSAL_CODE_CAPTURE_UNFUNDED":      41,
 	}
 )
 
@@ -1549,7 +1557,9 @@ type GetAccountRequest struct {
 	// The gateway waits up to 2 s until it has reached both this height and checkpoint_height.
 	MinHeight uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
 	// Also prove the tariff.
-	WithTariff    bool `protobuf:"varint,4,opt,name=with_tariff,json=withTariff,proto3" json:"with_tariff,omitempty"`
+	WithTariff bool `protobuf:"varint,4,opt,name=with_tariff,json=withTariff,proto3" json:"with_tariff,omitempty"`
+	// protocol.RecordQuery for one authorization of this shard, or for those of the account.
+	RecordQuery   []byte `protobuf:"bytes,20,opt,name=record_query,json=recordQuery,proto3" json:"record_query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1612,6 +1622,13 @@ func (x *GetAccountRequest) GetWithTariff() bool {
 	return false
 }
 
+func (x *GetAccountRequest) GetRecordQuery() []byte {
+	if x != nil {
+		return x.RecordQuery
+	}
+	return nil
+}
+
 type GetAccountResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// protocol.AccountView under the newest header.
@@ -1623,7 +1640,9 @@ type GetAccountResponse struct {
 	EntryCount      uint64         `protobuf:"varint,6,opt,name=entry_count,json=entryCount,proto3" json:"entry_count,omitempty"`
 	PaymentKeyCount uint64         `protobuf:"varint,7,opt,name=payment_key_count,json=paymentKeyCount,proto3" json:"payment_key_count,omitempty"`
 	// protocol.TariffProof under the same header, if the request has with_tariff.
-	TariffProof   []byte `protobuf:"bytes,8,opt,name=tariff_proof,json=tariffProof,proto3" json:"tariff_proof,omitempty"`
+	TariffProof []byte `protobuf:"bytes,8,opt,name=tariff_proof,json=tariffProof,proto3" json:"tariff_proof,omitempty"`
+	// protocol.RecordProofs under the same header, if the request has record_query.
+	RecordProofs  []byte `protobuf:"bytes,20,opt,name=record_proofs,json=recordProofs,proto3" json:"record_proofs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1710,6 +1729,13 @@ func (x *GetAccountResponse) GetPaymentKeyCount() uint64 {
 func (x *GetAccountResponse) GetTariffProof() []byte {
 	if x != nil {
 		return x.TariffProof
+	}
+	return nil
+}
+
+func (x *GetAccountResponse) GetRecordProofs() []byte {
+	if x != nil {
+		return x.RecordProofs
 	}
 	return nil
 }
@@ -3041,14 +3067,15 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\fR\x03key\"G\n" +
 	"\x14FindAccountsResponse\x12\x16\n" +
 	"\x06exists\x18\x01 \x01(\fR\x06exists\x12\x17\n" +
-	"\ahas_key\x18\x02 \x01(\bR\x06hasKey\"\x96\x01\n" +
+	"\ahas_key\x18\x02 \x01(\bR\x06hasKey\"\xb9\x01\n" +
 	"\x11GetAccountRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12+\n" +
 	"\x11checkpoint_height\x18\x02 \x01(\x04R\x10checkpointHeight\x12\x1d\n" +
 	"\n" +
 	"min_height\x18\x03 \x01(\x04R\tminHeight\x12\x1f\n" +
 	"\vwith_tariff\x18\x04 \x01(\bR\n" +
-	"withTariff\"\xb0\x02\n" +
+	"withTariff\x12!\n" +
+	"\frecord_query\x18\x14 \x01(\fR\vrecordQuery\"\xd5\x02\n" +
 	"\x12GetAccountResponse\x12!\n" +
 	"\faccount_view\x18\x01 \x01(\fR\vaccountView\x120\n" +
 	"\x06header\x18\x02 \x01(\v2\x18.nalora.v1.HeaderSummaryR\x06header\x12\x16\n" +
@@ -3058,7 +3085,8 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\ventry_count\x18\x06 \x01(\x04R\n" +
 	"entryCount\x12*\n" +
 	"\x11payment_key_count\x18\a \x01(\x04R\x0fpaymentKeyCount\x12!\n" +
-	"\ftariff_proof\x18\b \x01(\fR\vtariffProof\"\x8b\x02\n" +
+	"\ftariff_proof\x18\b \x01(\fR\vtariffProof\x12#\n" +
+	"\rrecord_proofs\x18\x14 \x01(\fR\frecordProofs\"\x8b\x02\n" +
 	"\x14StreamEntriesRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12%\n" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12\"\n" +
@@ -3164,7 +3192,7 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"arrived_us\x18\x03 \x01(\x03R\tarrivedUs\x12+\n" +
 	"\x11transaction_count\x18\x04 \x01(\x04R\x10transactionCount\x12!\n" +
 	"\fcredit_count\x18\x05 \x01(\x04R\vcreditCount\x125\n" +
-	"\bchannels\x18\x06 \x03(\v2\x19.nalora.v1.ChannelSummaryR\bchannels*\x8e\a\n" +
+	"\bchannels\x18\x06 \x03(\v2\x19.nalora.v1.ChannelSummaryR\bchannels*\xd9\a\n" +
 	"\vRefusalCode\x12\x1c\n" +
 	"\x18REFUSAL_CODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16REFUSAL_CODE_MALFORMED\x10\x01\x12\x1a\n" +
@@ -3195,7 +3223,9 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\x1cREFUSAL_CODE_FEE_ABOVE_LIMIT\x10\x19\x12\x17\n" +
 	"\x13REFUSAL_CODE_FROZEN\x10\x1a\x12\x1c\n" +
 	"\x18REFUSAL_CODE_DAILY_LIMIT\x10\x1b\x12 \n" +
-	"\x1cREFUSAL_CODE_ARCHIVE_SKIPPED\x10\x1c2\xea\t\n" +
+	"\x1cREFUSAL_CODE_ARCHIVE_SKIPPED\x10\x1c\x12&\n" +
+	"\"REFUSAL_CODE_CAPTURE_NOT_PERMITTED\x10(\x12!\n" +
+	"\x1dREFUSAL_CODE_CAPTURE_UNFUNDED\x10)2\xea\t\n" +
 	"\x0eGatewayService\x12?\n" +
 	"\x06Submit\x12\x18.nalora.v1.SubmitRequest\x1a\x19.nalora.v1.SubmitResponse0\x01\x12K\n" +
 	"\tSubmitOne\x12\x1b.nalora.v1.SubmitOneRequest\x1a\x1c.nalora.v1.SubmitOneResponse\"\x03\x90\x02\x02\x12Q\n" +

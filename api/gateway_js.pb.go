@@ -71,6 +71,10 @@ const (
 	RefusalCode_REFUSAL_CODE_DAILY_LIMIT RefusalCode = 27
 	// The response needs the archive. Repeat the element in a request without skip_archive.
 	RefusalCode_REFUSAL_CODE_ARCHIVE_SKIPPED RefusalCode = 28
+	// The terms of the authorization do not permit the capture.
+	RefusalCode_REFUSAL_CODE_CAPTURE_NOT_PERMITTED RefusalCode = 40
+	// The payer of a mandate lacks the funds or the daily limit for the capture, or has replaced its key.
+	RefusalCode_REFUSAL_CODE_CAPTURE_UNFUNDED RefusalCode = 41
 )
 
 // Enum value maps for RefusalCode.
@@ -105,37 +109,41 @@ var (
 		26: "REFUSAL_CODE_FROZEN",
 		27: "REFUSAL_CODE_DAILY_LIMIT",
 		28: "REFUSAL_CODE_ARCHIVE_SKIPPED",
+		40: "REFUSAL_CODE_CAPTURE_NOT_PERMITTED",
+		41: "REFUSAL_CODE_CAPTURE_UNFUNDED",
 	}
 	RefusalCode_value = map[string]int32{
-		"REFUSAL_CODE_UNSPECIFIED":        0,
-		"REFUSAL_CODE_MALFORMED":          1,
-		"REFUSAL_CODE_TOO_LARGE":          2,
-		"REFUSAL_CODE_WRONG_NETWORK":      3,
-		"REFUSAL_CODE_WRONG_SHARD":        4,
-		"REFUSAL_CODE_UNKNOWN_SHARD":      5,
-		"REFUSAL_CODE_INVALID_AMOUNT":     6,
-		"REFUSAL_CODE_INVALID_NONCE":      7,
-		"REFUSAL_CODE_INVALID_PAYLOAD":    8,
-		"REFUSAL_CODE_INVALID_SIGNATURE":  9,
-		"REFUSAL_CODE_WRONG_KEY":          10,
-		"REFUSAL_CODE_UNKNOWN_SENDER":     11,
-		"REFUSAL_CODE_CANNOT_PAY_FEE":     12,
-		"REFUSAL_CODE_EXPIRED":            13,
-		"REFUSAL_CODE_VALIDITY_TOO_LONG":  14,
-		"REFUSAL_CODE_SENDER_LIMIT":       15,
-		"REFUSAL_CODE_OVERLOADED":         16,
-		"REFUSAL_CODE_RATE_LIMITED":       17,
-		"REFUSAL_CODE_NOT_CAUGHT_UP":      18,
-		"REFUSAL_CODE_HISTORY_INCOMPLETE": 19,
-		"REFUSAL_CODE_INVALID_TOKEN":      20,
-		"REFUSAL_CODE_NOT_FOUND":          21,
-		"REFUSAL_CODE_PENDING":            22,
-		"REFUSAL_CODE_INTERNAL":           23,
-		"REFUSAL_CODE_STALE_POINT":        24,
-		"REFUSAL_CODE_FEE_ABOVE_LIMIT":    25,
-		"REFUSAL_CODE_FROZEN":             26,
-		"REFUSAL_CODE_DAILY_LIMIT":        27,
-		"REFUSAL_CODE_ARCHIVE_SKIPPED":    28,
+		"REFUSAL_CODE_UNSPECIFIED":           0,
+		"REFUSAL_CODE_MALFORMED":             1,
+		"REFUSAL_CODE_TOO_LARGE":             2,
+		"REFUSAL_CODE_WRONG_NETWORK":         3,
+		"REFUSAL_CODE_WRONG_SHARD":           4,
+		"REFUSAL_CODE_UNKNOWN_SHARD":         5,
+		"REFUSAL_CODE_INVALID_AMOUNT":        6,
+		"REFUSAL_CODE_INVALID_NONCE":         7,
+		"REFUSAL_CODE_INVALID_PAYLOAD":       8,
+		"REFUSAL_CODE_INVALID_SIGNATURE":     9,
+		"REFUSAL_CODE_WRONG_KEY":             10,
+		"REFUSAL_CODE_UNKNOWN_SENDER":        11,
+		"REFUSAL_CODE_CANNOT_PAY_FEE":        12,
+		"REFUSAL_CODE_EXPIRED":               13,
+		"REFUSAL_CODE_VALIDITY_TOO_LONG":     14,
+		"REFUSAL_CODE_SENDER_LIMIT":          15,
+		"REFUSAL_CODE_OVERLOADED":            16,
+		"REFUSAL_CODE_RATE_LIMITED":          17,
+		"REFUSAL_CODE_NOT_CAUGHT_UP":         18,
+		"REFUSAL_CODE_HISTORY_INCOMPLETE":    19,
+		"REFUSAL_CODE_INVALID_TOKEN":         20,
+		"REFUSAL_CODE_NOT_FOUND":             21,
+		"REFUSAL_CODE_PENDING":               22,
+		"REFUSAL_CODE_INTERNAL":              23,
+		"REFUSAL_CODE_STALE_POINT":           24,
+		"REFUSAL_CODE_FEE_ABOVE_LIMIT":       25,
+		"REFUSAL_CODE_FROZEN":                26,
+		"REFUSAL_CODE_DAILY_LIMIT":           27,
+		"REFUSAL_CODE_ARCHIVE_SKIPPED":       28,
+		"REFUSAL_CODE_CAPTURE_NOT_PERMITTED": 40,
+		"REFUSAL_CODE_CAPTURE_UNFUNDED":      41,
 	}
 )
 
@@ -954,6 +962,8 @@ type GetAccountRequest struct {
 	MinHeight uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"minHeight,omitempty"`
 	// Also prove the tariff.
 	WithTariff bool `protobuf:"varint,4,opt,name=with_tariff,json=withTariff,proto3" json:"withTariff,omitempty"`
+	// protocol.RecordQuery for one authorization of this shard, or for those of the account.
+	RecordQuery []byte `protobuf:"bytes,20,opt,name=record_query,json=recordQuery,proto3" json:"recordQuery,omitempty"`
 }
 
 func (x *GetAccountRequest) Reset() {
@@ -990,6 +1000,13 @@ func (x *GetAccountRequest) GetWithTariff() bool {
 	return false
 }
 
+func (x *GetAccountRequest) GetRecordQuery() []byte {
+	if x != nil {
+		return x.RecordQuery
+	}
+	return nil
+}
+
 type GetAccountResponse struct {
 	unknownFields []byte
 	// protocol.AccountView under the newest header.
@@ -1002,6 +1019,8 @@ type GetAccountResponse struct {
 	PaymentKeyCount uint64         `protobuf:"varint,7,opt,name=payment_key_count,json=paymentKeyCount,proto3" json:"paymentKeyCount,omitempty"`
 	// protocol.TariffProof under the same header, if the request has with_tariff.
 	TariffProof []byte `protobuf:"bytes,8,opt,name=tariff_proof,json=tariffProof,proto3" json:"tariffProof,omitempty"`
+	// protocol.RecordProofs under the same header, if the request has record_query.
+	RecordProofs []byte `protobuf:"bytes,20,opt,name=record_proofs,json=recordProofs,proto3" json:"recordProofs,omitempty"`
 }
 
 func (x *GetAccountResponse) Reset() {
@@ -1062,6 +1081,13 @@ func (x *GetAccountResponse) GetPaymentKeyCount() uint64 {
 func (x *GetAccountResponse) GetTariffProof() []byte {
 	if x != nil {
 		return x.TariffProof
+	}
+	return nil
+}
+
+func (x *GetAccountResponse) GetRecordProofs() []byte {
+	if x != nil {
+		return x.RecordProofs
 	}
 	return nil
 }
@@ -3004,6 +3030,13 @@ func (m *GetAccountRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
 	}
+	if len(m.RecordQuery) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.RecordQuery)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.WithTariff {
 		i = protobuf_go_lite.EncodeBool(dAtA, i, m.WithTariff)
 		i--
@@ -3055,6 +3088,13 @@ func (m *GetAccountResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	_ = l
 	if m.unknownFields != nil {
 		i = protobuf_go_lite.EncodeRawBytes(dAtA, i, m.unknownFields)
+	}
+	if len(m.RecordProofs) > 0 {
+		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.RecordProofs)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if len(m.TariffProof) > 0 {
 		i = protobuf_go_lite.EncodeBytes(dAtA, i, m.TariffProof)
@@ -4399,6 +4439,7 @@ func (m *GetAccountRequest) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.CheckpointHeight)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.MinHeight)
 	n += protobuf_go_lite.SizeBoolNonZero(1, m.WithTariff)
+	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.RecordQuery)
 	n += len(m.unknownFields)
 	return n
 }
@@ -4420,6 +4461,7 @@ func (m *GetAccountResponse) SizeVT() (n int) {
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.EntryCount)
 	n += protobuf_go_lite.SizeVarintNonZero(1, m.PaymentKeyCount)
 	n += protobuf_go_lite.SizeBytesNonEmpty(1, m.TariffProof)
+	n += protobuf_go_lite.SizeBytesNonEmpty(2, m.RecordProofs)
 	n += len(m.unknownFields)
 	return n
 }
@@ -6350,6 +6392,14 @@ func (m *GetAccountRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			m.WithTariff = bool(v)
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordQuery", wireType)
+			}
+			m.RecordQuery, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.RecordQuery, dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protobuf_go_lite.Skip(dAtA[iNdEx:])
@@ -6465,6 +6515,14 @@ func (m *GetAccountResponse) UnmarshalVT(dAtA []byte) error {
 				return fmt.Errorf("proto: wrong wireType = %d for field TariffProof", wireType)
 			}
 			m.TariffProof, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.TariffProof, dAtA, iNdEx)
+			if err != nil {
+				return err
+			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordProofs", wireType)
+			}
+			m.RecordProofs, iNdEx, err = protobuf_go_lite.DecodeBytesAppend(m.RecordProofs, dAtA, iNdEx)
 			if err != nil {
 				return err
 			}

@@ -46,6 +46,9 @@ var refusalClasses = map[RefusalCode]refusalClass{
 	RefusalCode_REFUSAL_CODE_FROZEN:             {connect.CodeFailedPrecondition, 0},
 	RefusalCode_REFUSAL_CODE_DAILY_LIMIT:        {connect.CodeFailedPrecondition, 0},
 	RefusalCode_REFUSAL_CODE_ARCHIVE_SKIPPED:    {connect.CodeFailedPrecondition, 0},
+
+	RefusalCode_REFUSAL_CODE_CAPTURE_NOT_PERMITTED: {connect.CodeFailedPrecondition, 0},
+	RefusalCode_REFUSAL_CODE_CAPTURE_UNFUNDED:      {connect.CodeFailedPrecondition, 0},
 }
 
 // NewRefusal returns a refusal with the default retry delay of code.

@@ -208,8 +208,13 @@ func (n *connection) FetchAccount(
 		Token:            codec.Encode(token),
 		CheckpointHeight: checkpointHeight,
 		MinHeight:        minHeight,
+		RecordQuery:      findRecordRead(ctx).encodeQuery(),
 	})
-	return decodeResponse[protocol.AccountView](response.GetAccountView(), err)
+	view, err := decodeResponse[protocol.AccountView](response.GetAccountView(), err)
+	if err == nil {
+		err = findRecordRead(ctx).acceptProofs(&view.Header.Header, token.Address, response.GetRecordProofs())
+	}
+	return view, err
 }
 
 func (n *connection) FetchPeerCommittee(ctx context.Context, peer protocol.ShardID) (*protocol.PeerCommitteeProof, error) {

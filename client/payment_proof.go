@@ -69,8 +69,7 @@ func (c *Client) VerifyProof(ctx context.Context, proof *protocol.PaymentProof) 
 	}
 	header, _ := proof.Receipt.Header.VerifyInclusion() // Verify has checked it.
 	// Gateways prove a header's ancestry with each read of an account, also of one that does not exist.
-	key := protocol.GeneratePrivateKey()
-	reader := c.OpenAccount(AccountConfig{Address: protocol.NewAddress(header.Shard, key.PublicKey()), Signer: NewKeySigner(key)})
+	reader := c.openAnonymousAccount(header.Shard)
 	err = reader.readWithToken(func() error {
 		token, err := reader.IssueToken(ctx, protocol.ScopeBalance)
 		if err != nil {

@@ -177,7 +177,7 @@ func (c *Client) Submit(ctx context.Context, submission Submission) error {
 			return err
 		}
 	}
-	if !transaction.Kind.HasReference() && transaction.Kind != protocol.KindCancel {
+	if !transaction.Kind.HasReference() && transaction.Kind != protocol.KindCancel && transaction.Kind != protocol.KindCapture {
 		submission.operations = &c.operations
 		c.operations.recordSigning(transaction)
 	}

@@ -76,10 +76,13 @@ func DescribesTransfer(receipt *protocol.Receipt, recipient protocol.Address, am
 }
 
 // matchesContent reports whether receipt agrees with transaction in every field that it holds. That is the whole content
-// of a transfer, but not the payload of an operation.
+// of a transfer or a capture, but not the payload of another operation.
 func matchesContent(transaction *protocol.Transaction, receipt *protocol.Receipt) bool {
 	if transaction.Kind.HasReference() {
 		return DescribesTransfer(receipt, transaction.Recipient, transaction.Amount, transaction.Payload)
+	}
+	if transaction.Kind == protocol.KindCapture {
+		return bytes.Equal(receipt.Reference, transaction.ComputeCaptureDigest())
 	}
 	return receipt.Operation == transaction.Kind && receipt.Amount == transaction.GetDebitAmount()
 }
@@ -107,7 +110,7 @@ func ClassifyReceipt(transaction *protocol.Transaction, receipt *protocol.Receip
 	case isOwn, transaction.Kind == protocol.KindCancel:
 	case !matchesContent(transaction, receipt):
 		return ClassifyOtherContent(transaction)
-	case !transaction.Kind.HasReference():
+	case !transaction.Kind.HasReference() && transaction.Kind != protocol.KindCapture:
 		return StatusUnknown
 	}
 	return ClassifyOwnReceipt(receipt)

@@ -62,6 +62,14 @@ func (t *AuthorizationTerms) Code(c *codec.Codec) {
 // HasPeriod reports whether Amount renews.
 func (t *AuthorizationTerms) HasPeriod() bool { return t.PeriodSeconds > 0 || t.PeriodMonths > 0 }
 
+// GetTypeName returns "hold" or "mandate".
+func (t *AuthorizationTerms) GetTypeName() string {
+	if t.IsReserved {
+		return "hold"
+	}
+	return "mandate"
+}
+
 // GetReservedAmount returns what the creation takes from the payer's balance.
 func (t *AuthorizationTerms) GetReservedAmount() uint64 {
 	if t.IsReserved {

@@ -114,9 +114,15 @@ func (i *AuthorizationID) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
+// authorizationEntryKinds names the receipts that have GetAuthorizationID, by their Operation.
+var authorizationEntryKinds = map[TransactionKind]string{
+	KindAuthorize: "authorization_opened", KindCapture: "authorization_captured", KindRelease: "authorization_closed",
+}
+
 // GetAuthorizationID returns the authorization of a payer's receipt that creates it, unreserves a part of it, or closes it.
 func (r *Receipt) GetAuthorizationID() (id AuthorizationID, isPresent bool) {
-	if (r.Kind != ReceiptDebit || r.Operation != KindAuthorize) && (r.Kind != ReceiptRelease || r.Operation == KindTransfer) {
+	if (r.Kind != ReceiptDebit || r.Operation != KindAuthorize) && (r.Kind != ReceiptRelease || (r.Operation != KindCapture &&
+		r.Operation != KindRelease)) {
 		return id, false
 	}
 	return AuthorizationID{

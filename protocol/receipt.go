@@ -175,14 +175,17 @@ func (r *Receipt) UsesNonce() bool {
 	return r.Kind == ReceiptDebit || r.Kind == ReceiptRejected || r.Kind == ReceiptCancelled || r.Kind == ReceiptImported
 }
 
-// GetEntryKind returns the name of Kind, or "redeemed" for the debit of a redemption. That is encoded as a debit, so that a
-// wallet of version 1 or 2 still computes its balance change. It returns "unknown" unless Kind.IsKnown.
+// GetEntryKind returns the name of Kind, "redeemed" for the debit of a redemption, or one of authorizationEntryKinds. Those are
+// encoded with older kinds, so that an older wallet still computes their balance change. It returns "unknown" unless Kind.IsKnown.
 func (r *Receipt) GetEntryKind() string {
 	if !r.Kind.IsKnown() {
 		return "unknown"
 	}
 	if r.Kind == ReceiptDebit && r.Operation == KindRedeem {
 		return "redeemed"
+	}
+	if _, isPresent := r.GetAuthorizationID(); isPresent {
+		return authorizationEntryKinds[r.Operation]
 	}
 	return r.Kind.String()
 }

@@ -13,6 +13,7 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
+from datetime import datetime, timedelta, timezone
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 from typing import Any
@@ -22,6 +23,7 @@ Json = dict[str, Any]
 PROXY_TIMEOUT_SECONDS = 60
 MAX_WEBHOOK_AGE_SECONDS = 300
 MAX_WEBHOOK_BYTES = 16 << 10
+MIN_AUTHORIZATION_LIFETIME = timedelta(days=1)
 
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS orders (
@@ -30,6 +32,10 @@ CREATE TABLE IF NOT EXISTS orders (
 CREATE TABLE IF NOT EXISTS refunds (
     order_id TEXT NOT NULL, refund_id TEXT NOT NULL, amount INTEGER NOT NULL, transaction_id TEXT NOT NULL UNIQUE,
     PRIMARY KEY (order_id, refund_id)
+);
+CREATE TABLE IF NOT EXISTS authorizations (order_id TEXT PRIMARY KEY, authorization_id TEXT NOT NULL UNIQUE);
+CREATE TABLE IF NOT EXISTS captures (
+    order_id TEXT NOT NULL, number INTEGER NOT NULL, payment_id TEXT NOT NULL UNIQUE, PRIMARY KEY (order_id, number)
 );
 """
 
@@ -78,11 +84,68 @@ def record_credit(database: sqlite3.Connection, entry: Json) -> None:
         )
 
 
+def accept_authorization(database: sqlite3.Connection, order_id: str, authorization: Json) -> Json:
+    """Stores an authorization that names the order and lasts long enough. Without the reference, one could serve two orders."""
+    earliest_expiry = (datetime.now(timezone.utc) + MIN_AUTHORIZATION_LIFETIME).strftime("%Y-%m-%dT%H:%M:%S")
+    if authorization.get("reference") != order_id or authorization["expires_at"] < earliest_expiry:
+        sys.exit(f"the authorization is closed, expires within a day, or is not for order {order_id!r}")
+    with database:
+        database.execute("INSERT OR IGNORE INTO authorizations VALUES (?, ?)", [order_id, authorization["authorization_id"]])
+    return authorization
+
+
+def accept_hold(database: sqlite3.Connection, order_id: str, amount: int, authorization_id: str) -> Json:
+    """Verifies that the shop can collect amount. It is safe to deliver once this has returned."""
+    hold = call_proxy("/v1/authorizations/" + urllib.parse.quote(authorization_id, safe=""))
+    if int(hold["guaranteed"]) < amount:
+        sys.exit(f"the authorization guarantees {hold['guaranteed']} to the shop, expected {amount}")
+    return accept_authorization(database, order_id, hold)
+
+
+def accept_subscription(database: sqlite3.Connection, order_id: str, authorization_id: str) -> Json:
+    """Stores a mandate. It guarantees nothing, so deliver each period only after its bill has been collected."""
+    return accept_authorization(database, order_id, call_proxy("/v1/authorizations/" + urllib.parse.quote(authorization_id, safe="")))
+
+
+def capture_order(database: sqlite3.Connection, order_id: str, capture: Json) -> Json:
+    """Collects under the order's authorization. The first leg must be the shop's."""
+    row = database.execute("SELECT authorization_id FROM authorizations WHERE order_id = ?", [order_id]).fetchone()
+    if row is None:
+        sys.exit(f"order {order_id!r} has no authorization")
+    result = call_proxy(f"/v1/authorizations/{row[0]}/captures", capture)
+    if result["status"] not in ("settled", "debited"):
+        sys.exit(f"the capture is {result['status']}: {result.get('detail', result.get('reason'))}")
+    with database:
+        database.execute("INSERT OR IGNORE INTO captures VALUES (?, ?, ?)", [order_id, result["number"], result["legs"][0]["id"]])
+    return result
+
+
+def capture_hold(database: sqlite3.Connection, order_id: str, amount: int) -> Json:
+    """Collects amount, and returns the rest of the hold to the customer."""
+    return capture_order(database, order_id, {"legs": [{"amount": str(amount), "reference": order_id}]})
+
+
+def split_hold(database: sqlite3.Connection, order_id: str, commission: int, seller: str, amount: int) -> Json:
+    """Pays the shop's commission and the seller's amount together."""
+    legs = [{"amount": str(commission), "reference": order_id}, {"recipient": seller, "amount": str(amount), "reference": order_id}]
+    return capture_order(database, order_id, {"legs": legs})
+
+
+def collect_bill(database: sqlite3.Connection, order_id: str, number: int, amount: int) -> Json:
+    """Collects a subscription's bill with number, from 1. One number pays once."""
+    return capture_order(database, order_id, {"number": number, "legs": [{"amount": str(amount), "reference": f"{order_id}/{number}"}]})
+
+
 def refund_order(database: sqlite3.Connection, order_id: str, refund_id: str, amount: int) -> Json:
-    payment_id = load_order(database, order_id)["payment_id"]
-    if payment_id is None:
+    """Refunds a part of the order's payment, or of its first capture."""
+    payment = database.execute(
+        "SELECT payment_id FROM orders WHERE order_id = :id AND payment_id IS NOT NULL"
+        " UNION ALL SELECT payment_id FROM captures WHERE order_id = :id AND number = 1",
+        {"id": order_id},
+    ).fetchone()
+    if payment is None:
         sys.exit(f"order {order_id!r} is not paid")
-    result = call_proxy(f"/v1/payments/{payment_id}/refunds", {"refund_id": refund_id, "amount": str(amount)})
+    result = call_proxy(f"/v1/payments/{payment[0]}/refunds", {"refund_id": refund_id, "amount": str(amount)})
     if result["status"] not in ("settled", "debited"):
         sys.exit(f"the refund is {result['status']}; " + ("use another refund ID" if result["final"] else "repeat the command"))
     with database:
@@ -96,7 +159,7 @@ def reconcile_period(database: sqlite3.Connection, start: str, end: str) -> Json
     totals, unmatched_entries = {"sales": 0, "refunds": 0, "fees": 0, "unmatched": 0}, []
     for entry in statement["entries"]:
         known_ids = {
-            "credit": ("sales", "SELECT 1 FROM orders WHERE payment_id = ?"),
+            "credit": ("sales", "SELECT 1 FROM (SELECT payment_id FROM orders UNION ALL SELECT payment_id FROM captures) WHERE payment_id = ?"),
             "debit": ("refunds", "SELECT 1 FROM refunds WHERE transaction_id = ?"),
         }
         category, query = known_ids.get(entry["kind"], ("unmatched", None))
@@ -147,6 +210,11 @@ def main() -> None:
         ("serve", serve_webhooks, {"port": int, "secret_path": Path}),
         ("checkout", check_out, {"order_id": str, "amount": int}),
         ("order", load_order, {"order_id": str}),
+        ("hold", accept_hold, {"order_id": str, "amount": int, "authorization_id": str}),
+        ("capture", capture_hold, {"order_id": str, "amount": int}),
+        ("split", split_hold, {"order_id": str, "commission": int, "seller": str, "amount": int}),
+        ("subscribe", accept_subscription, {"order_id": str, "authorization_id": str}),
+        ("bill", collect_bill, {"order_id": str, "number": int, "amount": int}),
         ("refund", refund_order, {"order_id": str, "refund_id": str, "amount": int}),
         ("reconcile", reconcile_period, {"start": str, "end": str}),
     ]:

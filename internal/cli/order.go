@@ -81,6 +81,10 @@ func describeOrder(order *protocol.OrderContent, currency protocol.Currency) str
 		return fmt.Sprintf("replace all keys with the single key %s, with no quorum, no limit and %s", payload.Key, recovery)
 	case *protocol.Resolution:
 		return "submit " + strings.ReplaceAll(describeResolution(payload, currency), "\n", "\n  ")
+	case *protocol.AuthorizationTerms:
+		return "authorize " + describeTerms(payload, formatInBothUnits(currency, payload.Amount))
+	case *protocol.AuthorizationID:
+		return "release the authorization " + payload.String()
 	case *protocol.KeyProof:
 		return fmt.Sprintf("%s: validator %s, consensus key %s", operation, payload.NodeKey, payload.ConsensusKey)
 	case *protocol.KeyChange:

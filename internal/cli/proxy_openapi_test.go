@@ -127,6 +127,24 @@ func TestGeneratedClientPaysAndReadsStatement(t *testing.T) {
 	requireStatus(200)(generated.VerifyProofWithResponse(ctx, *proof.JSON200))
 	proof.JSON200.Payment.Amount = "26"
 	requireStatus(400)(generated.VerifyProofWithResponse(ctx, *proof.JSON200))
+	useAccount(proxy)
+	hold, err := generated.CreateAuthorizationWithResponse(ctx, &proxyclient.CreateAuthorizationParams{IdempotencyKey: "hold"},
+		proxyclient.AuthorizationTerms{Type: proxyclient.Hold, CaptureKey: readPublicKey(user, "payee.key"), Amount: "9",
+			Payees: &[]string{payee}})
+	requireStatus(200)(hold, err)
+	holdID := *hold.JSON200.AuthorizationId
+	requireStatus(200)(generated.ListAuthorizationsWithResponse(ctx))
+	requireStatus(200)(generated.GetBalanceWithResponse(ctx))
+	requireStatus(409)(generated.ReleaseAuthorizationWithResponse(ctx, holdID))
+	useAccount(payeeProxy)
+	requireStatus(200)(generated.GetAuthorizationWithResponse(ctx, holdID))
+	capture := proxyclient.Capture{Legs: []proxyclient.CaptureLeg{{Amount: "10"}}, Number: new(int64(1))}
+	requireStatus(202)(generated.CreateCaptureWithResponse(ctx, holdID, capture))
+	capture.Legs[0].Amount = "4"
+	requireStatus(200)(generated.CreateCaptureWithResponse(ctx, holdID, capture))
+	requireStatus(200)(generated.ReleaseAuthorizationWithResponse(ctx, holdID))
+	useAccount(proxy)
+	requireStatus(200)(generated.GetStatementWithResponse(ctx, &proxyclient.GetStatementParams{}))
 	doer.token = "wrong"
 	requireStatus(401)(generated.GetBalanceWithResponse(ctx))
 	require.Empty(t, doer.unusedOperations)

@@ -62,9 +62,40 @@ func TestExternalShopExample(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, string(output), "refund_limit")
 
+	requireShopFailure := func(expected string, arguments ...string) {
+		output, err := buildShopCommand(arguments...).CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), expected)
+	}
+	authorize := func(order string, arguments ...string) string {
+		command := []string{"wallet", "authorize", readPublicKey(user, "shop.key"), "--reference", order}
+		return user.runJSON(append(command, arguments...)...)["authorization_id"].(string)
+	}
+	hold := authorize("order-3", "5000")
+	requireShopFailure("is not for order", "hold", "order-4", "5000", hold)
+	requireShopFailure("guarantees 0", "hold", "order-3", "5000", authorize("order-3", "5000", "--mandate"))
+	runShop("hold", "order-3", "5000", hold)
+	require.Equal(t, runShop("capture", "order-3", "4201"), runShop("capture", "order-3", "4201"))
+	require.Equal(t, "0", user.runJSON("wallet", "balance")["reserved"])
+	runShop("refund", "order-3", "return-1", "100")
+
+	seller := user.createWallet("seller.key", "0")
+	runShop("hold", "order-4", "1000", authorize("order-4", "1000"))
+	runShop("split", "order-4", "101", seller, "899")
+	require.Equal(t, "898", user.readBalance("seller.key"))
+
+	mandate := authorize("plan-1", "11", "--period", "2s")
+	runShop("subscribe", "plan-1", mandate)
+	require.Equal(t, runShop("bill", "plan-1", "1", "11"), runShop("bill", "plan-1", "1", "11"))
+	user.waitUntil("the next period begins", func() bool { return user.runJSON("wallet", "authorizations", mandate)["remaining"] == "11" })
+	requireShopFailure("exceed the remaining amount", "bill", "plan-1", "2", "12")
+	runShop("bill", "plan-1", "2", "11")
+	user.runCommand("wallet", "release", mandate)
+	requireShopFailure("not_executed", "bill", "plan-1", "3", "11")
+
 	report := runShop("reconcile", "2020-01-01", time.Now().Add(time.Second).Format(time.RFC3339Nano))
 	require.Subset(t, report, map[string]any{
-		"opening_balance": 0.0, "sales": 1250.0, "refunds": -250.0, "fees": -1.0, "unmatched": 899.0, "closing_balance": 1898.0,
+		"opening_balance": 0.0, "sales": 5570.0, "refunds": -350.0, "fees": -2.0, "unmatched": 899.0, "closing_balance": 6117.0,
 	})
 	require.Len(t, report["unmatched_entries"], 1)
 }

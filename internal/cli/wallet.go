@@ -175,6 +175,8 @@ func newWalletCommand() *cobra.Command {
 		newWalletBalanceCommand(flags), newWalletSendCommand(flags), newWalletStatusCommand(flags), newWalletFundCommand(flags),
 		newWalletRequestCommand(flags), newWalletRequestStatusCommand(flags), newWalletPayRequestCommand(flags),
 		newWalletRefundCommand(flags), newWalletRefundsCommand(flags),
+		newWalletAuthorizeCommand(flags), newWalletAuthorizationsCommand(flags), newWalletCaptureCommand(flags),
+		newWalletReleaseCommand(flags),
 		newWalletCancelCommand(flags), newWalletUpgradeCommand(flags), newWalletSignCommand(flags),
 		newWalletTokenCommand(flags), newWalletDelegateCommand(flags), newWalletHashKeyCommand(flags))
 	command.Long = command.Short +

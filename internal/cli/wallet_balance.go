@@ -15,7 +15,7 @@ import (
 
 // printBalance prints a stale balance as such, and then returns its error.
 func printBalance(ctx context.Context, run walletRun) error {
-	balance, err := run.account.GetBalance(ctx)
+	balance, reserved, err := run.account.GetBalanceAndReserved(ctx)
 	stale, isStale := errors.AsType[*lightclient.StaleError](err)
 	state := "verified"
 	if isStale {
@@ -27,6 +27,7 @@ func printBalance(ctx context.Context, run walletRun) error {
 		state = "no account yet, " + state
 	}
 	output, currency := jsonview.NewBalance(balance, isStale), run.readCurrency(ctx)
+	output.SetReserved(reserved)
 	return errors.Join(printResult(run.command, output, "%s (%s at height %d of shard %d, %s)%s",
 		formatAmount(currency, output.Balance), state, output.Height, output.Shard, output.Time.Format(time.RFC3339),
 		describeControls(output, currency)), err)
@@ -35,6 +36,10 @@ func printBalance(ctx context.Context, run walletRun) error {
 func describeControls(balance jsonview.Balance, currency protocol.Currency) (text string) {
 	if balance.IsFrozen {
 		text = "\nThe union has FROZEN this account: it can receive money, and cannot spend any."
+	}
+	if balance.AuthorizationCount > 0 {
+		text += fmt.Sprintf("\nA further %s is reserved. 'nalora wallet authorizations' lists its %s.",
+			formatAmount(currency, *balance.Reserved), formatCount(balance.AuthorizationCount, "authorization"))
 	}
 	if quorum := balance.Quorum; quorum != nil {
 		text += "\nIt has " + describeQuorum(quorum.Union, quorum.OperatingKey,

@@ -32,7 +32,9 @@ func printTransferResult(command *cobra.Command, currency protocol.Currency, res
 	if output.Reason != "" {
 		text += " (" + output.Reason + ")"
 	}
-	if output.Amount > 0 {
+	if output.AuthorizationID != nil {
+		text += "\nauthorization " + output.AuthorizationID.String()
+	} else if output.Amount > 0 {
 		text += fmt.Sprintf(": %s from %s to %s, fee %s, reference %q", formatAmount(currency, output.Amount),
 			output.Sender, output.Recipient, formatAmount(currency, output.Fee), cmp.Or(output.Text, output.Hex))
 	}

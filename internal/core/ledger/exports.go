@@ -42,6 +42,7 @@ var (
 	ErrFrozen             = execution.ErrFrozen
 	ErrDailyLimit         = execution.ErrDailyLimit
 	ErrQuorumRequired     = execution.ErrQuorumRequired
+	ErrEarlyCapture       = execution.ErrEarlyCapture
 	ErrCaptureTerms       = execution.ErrCaptureTerms
 	ErrCaptureUnfunded    = execution.ErrCaptureUnfunded
 	ErrBlockLimit         = execution.ErrBlockLimit

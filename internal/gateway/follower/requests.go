@@ -35,8 +35,9 @@ func (f *Follower) WatchCredits(target *subscription.Subscription, credits []sub
 
 // AccountState is what a gateway knows about the keys and the data of one address.
 type AccountState struct {
-	View  *View
-	Proof protocol.AccountProof // Under View.Tip.
+	View    *View
+	Proof   protocol.AccountProof // Under View.Tip.
+	Records protocol.RecordProofs // The response to a query, also under View.Tip.
 }
 
 // readState runs read on the loop, with the state at the returned view. The gateway must have caught up.
@@ -64,11 +65,18 @@ var ErrUnavailable = errors.New("the ledger's state is not available")
 // ProveAccount returns the state under the newest view of the account of token, which is on this shard, if
 // the token derives from its current key. The caller must not modify the result.
 func (f *Follower) ProveAccount(ctx context.Context, token *protocol.ReadToken) (*AccountState, error) {
+	return f.ProveRecords(ctx, token, nil)
+}
+
+// ProveRecords is ProveAccount with the response to query, unless that is nil.
+func (f *Follower) ProveRecords(ctx context.Context, token *protocol.ReadToken, query *protocol.RecordQuery) (*AccountState, error) {
 	state := &AccountState{}
 	var keyErr error
 	view, err := f.readState(ctx, func() {
 		if keyErr = token.CheckKey(new(f.config.Chain.State().GetAccountKeys(token.Address))); keyErr == nil {
-			state.Proof = f.proveAccount(token.Address)
+			if state.Proof = f.proveAccount(token.Address); query != nil {
+				state.Records = query.Prove(token.Address, f.config.Chain.State().ProveAccount)
+			}
 		}
 	})
 	if err != nil {
@@ -97,6 +105,9 @@ func (f *Follower) proveAccount(address protocol.Address) protocol.AccountProof 
 }
 
 func (f *Follower) isAuthorized(transaction *protocol.Transaction) bool {
+	if transaction.Kind == protocol.KindCapture {
+		return true // A slot's receipts are public, and the ledger checks the key before anything else that it would disclose.
+	}
 	account := f.config.Chain.State().GetAccountKeys(transaction.Sender)
 	isRecoveryKey := account.RecoveryKey == transaction.Key && transaction.Key != protocol.PublicKey{}
 	return account.HasKey(transaction.Key) || isRecoveryKey

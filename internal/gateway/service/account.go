@@ -34,7 +34,7 @@ func (s *Service) verifyToken(ctx context.Context, encoded []byte, scope protoco
 }
 
 // encodeView encodes an account of any size within the request's budgets of CPU time and memory.
-func (s *Service) encodeView(ctx context.Context, view *protocol.AccountView) (encoded []byte, err error) {
+func (s *Service) encodeView(ctx context.Context, view codec.Value) (encoded []byte, err error) {
 	err = s.readQueue.RunWork(ctx, func() error {
 		encoded = codec.Encode(view)
 		return httplimit.ChargeResponse(ctx, len(encoded))
@@ -43,12 +43,14 @@ func (s *Service) encodeView(ctx context.Context, view *protocol.AccountView) (e
 }
 
 // proveAccountAt returns the newest state of the account of token, once the gateway has reached minHeight.
-func (s *Service) proveAccountAt(ctx context.Context, token *protocol.ReadToken, minHeight uint64) (*follower.AccountState, error) {
+func (s *Service) proveAccountAt(
+	ctx context.Context, token *protocol.ReadToken, query *protocol.RecordQuery, minHeight uint64,
+) (*follower.AccountState, error) {
 	if s.waitForView(ctx, func(view *follower.View) bool { return view.Tip.Header.Height >= minHeight }) == nil {
 		return nil, fmt.Errorf("%w: it is at height %d, the request needs %d",
 			apierror.ErrNotCaughtUp, s.config.Follower.GetView().Tip.Header.Height, minHeight)
 	}
-	return s.config.Follower.ProveAccount(ctx, token)
+	return s.config.Follower.ProveRecords(ctx, token, query)
 }
 
 // hidesAge reports whether a client would take view for current, although it may not be. A block from before the process started
@@ -61,7 +63,11 @@ func (s *Service) hidesAge(view *follower.View, now time.Time) bool {
 
 // GetAccount implements api.GatewayServiceHandler.
 func (s *Service) GetAccount(ctx context.Context, request *api.GetAccountRequest) (*api.GetAccountResponse, error) {
-	token, err := s.verifyToken(ctx, request.GetToken(), protocol.ScopeBalance)
+	query, scope, err := decodeRecordQuery(request.GetRecordQuery())
+	if err != nil {
+		return nil, err
+	}
+	token, err := s.verifyToken(ctx, request.GetToken(), scope)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +75,7 @@ func (s *Service) GetAccount(ctx context.Context, request *api.GetAccountRequest
 		return nil, fmt.Errorf("%w: it has received no recent block", apierror.ErrNotCaughtUp)
 	}
 	checkpointHeight := request.GetCheckpointHeight()
-	state, err := s.proveAccountAt(ctx, token, max(checkpointHeight, request.GetMinHeight()))
+	state, err := s.proveAccountAt(ctx, token, query, max(checkpointHeight, request.GetMinHeight()))
 	if err != nil {
 		return nil, err
 	}
@@ -85,6 +91,11 @@ func (s *Service) GetAccount(ctx context.Context, request *api.GetAccountRequest
 		return nil, err
 	}
 	response := &api.GetAccountResponse{AccountView: encoded, Header: summarizeHeader(&tip.Header)}
+	if query != nil {
+		if response.RecordProofs, err = s.encodeView(ctx, &state.Records); err != nil {
+			return nil, err
+		}
+	}
 	if request.GetWithTariff() {
 		if proof, isAvailable := state.View.Version.ProveTariff(tip); isAvailable {
 			response.TariffProof = codec.Encode(proof)

@@ -49,7 +49,7 @@ func (s *Service) ListPaymentKeys(ctx context.Context, request *api.ListPaymentK
 	if err != nil {
 		return nil, err
 	}
-	state, err := s.proveAccountAt(ctx, token, request.GetMinHeight())
+	state, err := s.proveAccountAt(ctx, token, nil, request.GetMinHeight())
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,24 @@ import (
 	"github.com/oapi-codegen/runtime"
 )
 
+// Defines values for AuthorizationType.
+const (
+	Hold    AuthorizationType = "hold"
+	Mandate AuthorizationType = "mandate"
+)
+
+// Valid indicates whether the value is a known member of the AuthorizationType enum.
+func (e AuthorizationType) Valid() bool {
+	switch e {
+	case Hold:
+		return true
+	case Mandate:
+		return true
+	default:
+		return false
+	}
+}
+
 // Defines values for PaymentRequestState.
 const (
 	Expired PaymentRequestState = "expired"
@@ -74,9 +92,80 @@ type Address = string
 // Amount Whole minor units.
 type Amount = string
 
+// Authorization A closed one has only the required fields. guaranteed is what this account can collect until expires_at.
+type Authorization struct {
+	// Amount Whole minor units.
+	Amount *Amount `json:"amount,omitempty"`
+
+	// AuthorizationId Whoever has it can read the authorization.
+	AuthorizationId AuthorizationID `json:"authorization_id"`
+	CaptureKey      *PublicKey      `json:"capture_key,omitempty"`
+	ExpiresAt       *time.Time      `json:"expires_at,omitempty"`
+
+	// Guaranteed Whole minor units.
+	Guaranteed    Amount     `json:"guaranteed"`
+	HashLock      *Hash      `json:"hash_lock,omitempty"`
+	NextNumber    *Count     `json:"next_number,omitempty"`
+	Payees        *[]Address `json:"payees,omitempty"`
+	Payer         *Address   `json:"payer,omitempty"`
+	PeriodMonths  *Count     `json:"period_months,omitempty"`
+	PeriodSeconds *Count     `json:"period_seconds,omitempty"`
+	Reference     *string    `json:"reference,omitempty"`
+	ReferenceHex  *string    `json:"reference_hex,omitempty"`
+
+	// Remaining Whole minor units.
+	Remaining Amount     `json:"remaining"`
+	StartsAt  *time.Time `json:"starts_at,omitempty"`
+
+	// State open, expired or closed
+	State string `json:"state"`
+
+	// Type A hold reserves the amount. The payer can revoke only a mandate.
+	Type *AuthorizationType `json:"type,omitempty"`
+}
+
+// AuthorizationID Whoever has it can read the authorization.
+type AuthorizationID = string
+
+// AuthorizationList defines model for AuthorizationList.
+type AuthorizationList struct {
+	Authorizations []Authorization `json:"authorizations"`
+}
+
+// AuthorizationTerms defines model for AuthorizationTerms.
+type AuthorizationTerms struct {
+	// Amount Whole minor units.
+	Amount     Amount    `json:"amount"`
+	CaptureKey PublicKey `json:"capture_key"`
+
+	// ExpiresAt Replaces valid_for_seconds.
+	ExpiresAt *time.Time `json:"expires_at,omitempty"`
+	HashLock  *Hash      `json:"hash_lock,omitempty"`
+
+	// MaxFee Whole minor units.
+	MaxFee *Amount `json:"max_fee,omitempty"`
+
+	// Payees By default captures can pay anybody.
+	Payees        *[]Address `json:"payees,omitempty"`
+	PeriodMonths  *Count     `json:"period_months,omitempty"`
+	PeriodSeconds *Count     `json:"period_seconds,omitempty"`
+	Reference     *string    `json:"reference,omitempty"`
+	StartsAt      *time.Time `json:"starts_at,omitempty"`
+
+	// Type A hold reserves the amount. The payer can revoke only a mandate.
+	Type AuthorizationType `json:"type"`
+
+	// ValidForSeconds By default 7 days for a hold, and 366 for a mandate.
+	ValidForSeconds *int64 `json:"valid_for_seconds,omitempty"`
+}
+
+// AuthorizationType A hold reserves the amount. The payer can revoke only a mandate.
+type AuthorizationType string
+
 // Balance defines model for Balance.
 type Balance struct {
-	Address Address `json:"address"`
+	Address            Address `json:"address"`
+	AuthorizationCount *Count  `json:"authorization_count,omitempty"`
 
 	// Balance Whole minor units.
 	Balance     Amount     `json:"balance"`
@@ -87,9 +176,48 @@ type Balance struct {
 	OrderCount  *Count     `json:"order_count,omitempty"`
 	Quorum      *Quorum    `json:"quorum,omitempty"`
 	RecoveryKey *PublicKey `json:"recovery_key,omitempty"`
-	Shard       Count      `json:"shard"`
-	Stale       bool       `json:"stale"`
-	Time        time.Time  `json:"time"`
+
+	// Reserved Whole minor units.
+	Reserved *Amount   `json:"reserved,omitempty"`
+	Shard    Count     `json:"shard"`
+	Stale    bool      `json:"stale"`
+	Time     time.Time `json:"time"`
+}
+
+// Capture defines model for Capture.
+type Capture struct {
+	// Final Closes the authorization after a capture with a number.
+	Final *bool        `json:"final,omitempty"`
+	Legs  []CaptureLeg `json:"legs"`
+
+	// MaxFee Whole minor units.
+	MaxFee *Amount `json:"max_fee,omitempty"`
+
+	// Number From 1 without gaps. Without it, this is the only capture.
+	Number   *int64 `json:"number,omitempty"`
+	Preimage *Hash  `json:"preimage,omitempty"`
+}
+
+// CaptureLeg The recipient, by default this account, gets the amount minus the fee.
+type CaptureLeg struct {
+	// Amount Whole minor units.
+	Amount    Amount   `json:"amount"`
+	Recipient *Address `json:"recipient,omitempty"`
+	Reference *string  `json:"reference,omitempty"`
+}
+
+// CaptureResult defines model for CaptureResult.
+type CaptureResult struct {
+	// AuthorizationId Whoever has it can read the authorization.
+	AuthorizationId AuthorizationID `json:"authorization_id"`
+	Detail          *string         `json:"detail,omitempty"`
+	Final           bool            `json:"final"`
+	Legs            []Result        `json:"legs"`
+	Number          Count           `json:"number"`
+	Reason          *string         `json:"reason,omitempty"`
+
+	// Status settled, not_executed, debited, refused or unknown
+	Status string `json:"status"`
 }
 
 // Count defines model for Count.
@@ -106,9 +234,15 @@ type Entry struct {
 	// Amount Whole minor units.
 	Amount Amount `json:"amount"`
 
+	// AuthorizationId Whoever has it can read the authorization.
+	AuthorizationId *AuthorizationID `json:"authorization_id,omitempty"`
+
 	// BalanceChange Whole minor units.
 	BalanceChange SignedAmount `json:"balance_change"`
-	Counterparty  *Address     `json:"counterparty,omitempty"`
+
+	// Capture The entry is one leg of a capture.
+	Capture      *bool    `json:"capture,omitempty"`
+	Counterparty *Address `json:"counterparty,omitempty"`
 
 	// Fee Whole minor units.
 	Fee Amount `json:"fee"`
@@ -274,6 +408,9 @@ type Result struct {
 	// Amount Whole minor units.
 	Amount *Amount `json:"amount,omitempty"`
 
+	// AuthorizationId Whoever has it can read the authorization.
+	AuthorizationId *AuthorizationID `json:"authorization_id,omitempty"`
+
 	// Fee Whole minor units.
 	Fee      *Amount `json:"fee,omitempty"`
 	Final    bool    `json:"final"`
@@ -345,6 +482,9 @@ type Tariff struct {
 	Fee Amount `json:"fee"`
 }
 
+// AuthorizationPath Whoever has it can read the authorization.
+type AuthorizationPath = AuthorizationID
+
 // Key At most 255 bytes of UTF-8 that name a payment.
 type Key = PaymentKey
 
@@ -353,6 +493,9 @@ type Link = RequestLink
 
 // Nonce defines model for Nonce.
 type Nonce = int64
+
+// AuthorizationState A closed one has only the required fields. guaranteed is what this account can collect until expires_at.
+type AuthorizationState = Authorization
 
 // Failure defines model for Failure.
 type Failure = Error
@@ -365,6 +508,11 @@ type PendingResult = Result
 
 // RequestStatus defines model for RequestStatus.
 type RequestStatus = PaymentRequest
+
+// CreateAuthorizationParams defines parameters for CreateAuthorization.
+type CreateAuthorizationParams struct {
+	IdempotencyKey PaymentKey `json:"Idempotency-Key"`
+}
 
 // FollowFeedParams defines parameters for FollowFeed.
 type FollowFeedParams struct {
@@ -397,6 +545,12 @@ type GetStatementParams struct {
 	// Balances Requires the opening and the closing balance.
 	Balances *bool `form:"balances,omitempty" json:"balances,omitempty"`
 }
+
+// CreateAuthorizationJSONRequestBody defines body for CreateAuthorization for application/json ContentType.
+type CreateAuthorizationJSONRequestBody = AuthorizationTerms
+
+// CreateCaptureJSONRequestBody defines body for CreateCapture for application/json ContentType.
+type CreateCaptureJSONRequestBody = Capture
 
 // CreatePaymentJSONRequestBody defines body for CreatePayment for application/json ContentType.
 type CreatePaymentJSONRequestBody = Payment
@@ -501,6 +655,47 @@ type ClientInterface interface {
 
 	// GetReadiness performs a GET /readyz (the `GetReadiness` operationId) request.
 	GetReadiness(ctx context.Context, reqEditors ...RequestEditorFn) (*http.Response, error)
+
+	// ListAuthorizations performs a GET /v1/authorizations (the `ListAuthorizations` operationId) request.
+	ListAuthorizations(ctx context.Context, reqEditors ...RequestEditorFn) (*http.Response, error)
+
+	// CreateAuthorizationWithBody Lets a key collect from this account, at most once per Idempotency-Key. A settled result has authorization_id.
+	//
+	// Takes any type of body and a specified content type.
+	//
+	// Corresponds with POST /v1/authorizations (the `CreateAuthorization` operationId).
+	CreateAuthorizationWithBody(ctx context.Context, params *CreateAuthorizationParams, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*http.Response, error)
+
+	// CreateAuthorization Lets a key collect from this account, at most once per Idempotency-Key. A settled result has authorization_id.
+	//
+	// Takes a body of the `application/json` content type.
+	//
+	// Corresponds with POST /v1/authorizations (the `CreateAuthorization` operationId).
+	CreateAuthorization(ctx context.Context, params *CreateAuthorizationParams, body CreateAuthorizationJSONRequestBody, reqEditors ...RequestEditorFn) (*http.Response, error)
+
+	// GetAuthorization Verifies any authorization. Before delivering, check guaranteed, expires_at and reference.
+	//
+	// Corresponds with GET /v1/authorizations/{authorization} (the `GetAuthorization` operationId).
+	GetAuthorization(ctx context.Context, authorization AuthorizationPath, reqEditors ...RequestEditorFn) (*http.Response, error)
+
+	// CreateCaptureWithBody Pays all legs or none, at most once per number.
+	//
+	// Takes any type of body and a specified content type.
+	//
+	// Corresponds with POST /v1/authorizations/{authorization}/captures (the `CreateCapture` operationId).
+	CreateCaptureWithBody(ctx context.Context, authorization AuthorizationPath, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*http.Response, error)
+
+	// CreateCapture Pays all legs or none, at most once per number.
+	//
+	// Takes a body of the `application/json` content type.
+	//
+	// Corresponds with POST /v1/authorizations/{authorization}/captures (the `CreateCapture` operationId).
+	CreateCapture(ctx context.Context, authorization AuthorizationPath, body CreateCaptureJSONRequestBody, reqEditors ...RequestEditorFn) (*http.Response, error)
+
+	// ReleaseAuthorization Closes an authorization as its payee, or a mandate as its payer. A capture may have come first.
+	//
+	// Corresponds with POST /v1/authorizations/{authorization}/release (the `ReleaseAuthorization` operationId).
+	ReleaseAuthorization(ctx context.Context, authorization AuthorizationPath, reqEditors ...RequestEditorFn) (*http.Response, error)
 
 	// GetBalance performs a GET /v1/balance (the `GetBalance` operationId) request.
 	GetBalance(ctx context.Context, reqEditors ...RequestEditorFn) (*http.Response, error)
@@ -672,6 +867,117 @@ func (c *Client) GetSpecification(ctx context.Context, reqEditors ...RequestEdit
 // GetReadiness performs a GET /readyz (the `GetReadiness` operationId) request.
 func (c *Client) GetReadiness(ctx context.Context, reqEditors ...RequestEditorFn) (*http.Response, error) {
 	req, err := NewGetReadinessRequest(c.Server)
+	if err != nil {
+		return nil, err
+	}
+	req = req.WithContext(ctx)
+	if err := c.applyEditors(ctx, req, reqEditors); err != nil {
+		return nil, err
+	}
+	return c.Client.Do(req)
+}
+
+// ListAuthorizations performs a GET /v1/authorizations (the `ListAuthorizations` operationId) request.
+func (c *Client) ListAuthorizations(ctx context.Context, reqEditors ...RequestEditorFn) (*http.Response, error) {
+	req, err := NewListAuthorizationsRequest(c.Server)
+	if err != nil {
+		return nil, err
+	}
+	req = req.WithContext(ctx)
+	if err := c.applyEditors(ctx, req, reqEditors); err != nil {
+		return nil, err
+	}
+	return c.Client.Do(req)
+}
+
+// CreateAuthorizationWithBody Lets a key collect from this account, at most once per Idempotency-Key. A settled result has authorization_id.
+//
+// Takes any type of body and a specified content type.
+//
+// Corresponds with POST /v1/authorizations (the `CreateAuthorization` operationId).
+func (c *Client) CreateAuthorizationWithBody(ctx context.Context, params *CreateAuthorizationParams, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*http.Response, error) {
+	req, err := NewCreateAuthorizationRequestWithBody(c.Server, params, contentType, body)
+	if err != nil {
+		return nil, err
+	}
+	req = req.WithContext(ctx)
+	if err := c.applyEditors(ctx, req, reqEditors); err != nil {
+		return nil, err
+	}
+	return c.Client.Do(req)
+}
+
+// CreateAuthorization Lets a key collect from this account, at most once per Idempotency-Key. A settled result has authorization_id.
+//
+// Takes a body of the `application/json` content type.
+//
+// Corresponds with POST /v1/authorizations (the `CreateAuthorization` operationId).
+func (c *Client) CreateAuthorization(ctx context.Context, params *CreateAuthorizationParams, body CreateAuthorizationJSONRequestBody, reqEditors ...RequestEditorFn) (*http.Response, error) {
+	req, err := NewCreateAuthorizationRequest(c.Server, params, body)
+	if err != nil {
+		return nil, err
+	}
+	req = req.WithContext(ctx)
+	if err := c.applyEditors(ctx, req, reqEditors); err != nil {
+		return nil, err
+	}
+	return c.Client.Do(req)
+}
+
+// GetAuthorization Verifies any authorization. Before delivering, check guaranteed, expires_at and reference.
+//
+// Corresponds with GET /v1/authorizations/{authorization} (the `GetAuthorization` operationId).
+func (c *Client) GetAuthorization(ctx context.Context, authorization AuthorizationPath, reqEditors ...RequestEditorFn) (*http.Response, error) {
+	req, err := NewGetAuthorizationRequest(c.Server, authorization)
+	if err != nil {
+		return nil, err
+	}
+	req = req.WithContext(ctx)
+	if err := c.applyEditors(ctx, req, reqEditors); err != nil {
+		return nil, err
+	}
+	return c.Client.Do(req)
+}
+
+// CreateCaptureWithBody Pays all legs or none, at most once per number.
+//
+// Takes any type of body and a specified content type.
+//
+// Corresponds with POST /v1/authorizations/{authorization}/captures (the `CreateCapture` operationId).
+func (c *Client) CreateCaptureWithBody(ctx context.Context, authorization AuthorizationPath, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*http.Response, error) {
+	req, err := NewCreateCaptureRequestWithBody(c.Server, authorization, contentType, body)
+	if err != nil {
+		return nil, err
+	}
+	req = req.WithContext(ctx)
+	if err := c.applyEditors(ctx, req, reqEditors); err != nil {
+		return nil, err
+	}
+	return c.Client.Do(req)
+}
+
+// CreateCapture Pays all legs or none, at most once per number.
+//
+// Takes a body of the `application/json` content type.
+//
+// Corresponds with POST /v1/authorizations/{authorization}/captures (the `CreateCapture` operationId).
+func (c *Client) CreateCapture(ctx context.Context, authorization AuthorizationPath, body CreateCaptureJSONRequestBody, reqEditors ...RequestEditorFn) (*http.Response, error) {
+	req, err := NewCreateCaptureRequest(c.Server, authorization, body)
+	if err != nil {
+		return nil, err
+	}
+	req = req.WithContext(ctx)
+	if err := c.applyEditors(ctx, req, reqEditors); err != nil {
+		return nil, err
+	}
+	return c.Client.Do(req)
+}
+
+// ReleaseAuthorization Closes an authorization as its payee, or a mandate as its payer. A capture may have come first.
+//
+// Corresponds with POST /v1/authorizations/{authorization}/release (the `ReleaseAuthorization` operationId).
+func (c *Client) ReleaseAuthorization(ctx context.Context, authorization AuthorizationPath, reqEditors ...RequestEditorFn) (*http.Response, error) {
+	req, err := NewReleaseAuthorizationRequest(c.Server, authorization)
 	if err != nil {
 		return nil, err
 	}
@@ -1160,6 +1466,201 @@ func NewGetReadinessRequest(server string) (*http.Request, error) {
 	}
 
 	req, err := http.NewRequest(http.MethodGet, queryURL.String(), nil)
+	if err != nil {
+		return nil, err
+	}
+
+	return req, nil
+}
+
+// NewListAuthorizationsRequest constructs an http.Request for the ListAuthorizations method
+func NewListAuthorizationsRequest(server string) (*http.Request, error) {
+	var err error
+
+	serverURL, err := url.Parse(server)
+	if err != nil {
+		return nil, err
+	}
+
+	operationPath := "/v1/authorizations"
+	if operationPath[0] == '/' {
+		operationPath = "." + operationPath
+	}
+
+	queryURL, err := serverURL.Parse(operationPath)
+	if err != nil {
+		return nil, err
+	}
+
+	req, err := http.NewRequest(http.MethodGet, queryURL.String(), nil)
+	if err != nil {
+		return nil, err
+	}
+
+	return req, nil
+}
+
+// NewCreateAuthorizationRequest calls the generic CreateAuthorization builder with application/json body
+func NewCreateAuthorizationRequest(server string, params *CreateAuthorizationParams, body CreateAuthorizationJSONRequestBody) (*http.Request, error) {
+	var bodyReader io.Reader
+	buf, err := runtime.JSONMarshal(body)
+	if err != nil {
+		return nil, err
+	}
+	bodyReader = bytes.NewReader(buf)
+	return NewCreateAuthorizationRequestWithBody(server, params, "application/json", bodyReader)
+}
+
+// NewCreateAuthorizationRequestWithBody constructs an http.Request for the CreateAuthorization method, with any body, and a specified content type
+func NewCreateAuthorizationRequestWithBody(server string, params *CreateAuthorizationParams, contentType string, body io.Reader) (*http.Request, error) {
+	var err error
+
+	serverURL, err := url.Parse(server)
+	if err != nil {
+		return nil, err
+	}
+
+	operationPath := "/v1/authorizations"
+	if operationPath[0] == '/' {
+		operationPath = "." + operationPath
+	}
+
+	queryURL, err := serverURL.Parse(operationPath)
+	if err != nil {
+		return nil, err
+	}
+
+	req, err := http.NewRequest(http.MethodPost, queryURL.String(), body)
+	if err != nil {
+		return nil, err
+	}
+
+	req.Header.Add("Content-Type", contentType)
+
+	if params != nil {
+
+		var headerParam0 string
+
+		headerParam0, err = runtime.StyleParamWithOptions("simple", false, "Idempotency-Key", params.IdempotencyKey, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationHeader, Type: "string", Format: ""})
+		if err != nil {
+			return nil, err
+		}
+
+		req.Header.Set("Idempotency-Key", headerParam0)
+
+	}
+
+	return req, nil
+}
+
+// NewGetAuthorizationRequest constructs an http.Request for the GetAuthorization method
+func NewGetAuthorizationRequest(server string, authorization AuthorizationPath) (*http.Request, error) {
+	var err error
+
+	var pathParam0 string
+
+	pathParam0, err = runtime.StyleParamWithOptions("simple", false, "authorization", authorization, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationPath, Type: "string", Format: ""})
+	if err != nil {
+		return nil, err
+	}
+
+	serverURL, err := url.Parse(server)
+	if err != nil {
+		return nil, err
+	}
+
+	operationPath := "/v1/authorizations/" + pathParam0
+	if operationPath[0] == '/' {
+		operationPath = "." + operationPath
+	}
+
+	queryURL, err := serverURL.Parse(operationPath)
+	if err != nil {
+		return nil, err
+	}
+
+	req, err := http.NewRequest(http.MethodGet, queryURL.String(), nil)
+	if err != nil {
+		return nil, err
+	}
+
+	return req, nil
+}
+
+// NewCreateCaptureRequest calls the generic CreateCapture builder with application/json body
+func NewCreateCaptureRequest(server string, authorization AuthorizationPath, body CreateCaptureJSONRequestBody) (*http.Request, error) {
+	var bodyReader io.Reader
+	buf, err := runtime.JSONMarshal(body)
+	if err != nil {
+		return nil, err
+	}
+	bodyReader = bytes.NewReader(buf)
+	return NewCreateCaptureRequestWithBody(server, authorization, "application/json", bodyReader)
+}
+
+// NewCreateCaptureRequestWithBody constructs an http.Request for the CreateCapture method, with any body, and a specified content type
+func NewCreateCaptureRequestWithBody(server string, authorization AuthorizationPath, contentType string, body io.Reader) (*http.Request, error) {
+	var err error
+
+	var pathParam0 string
+
+	pathParam0, err = runtime.StyleParamWithOptions("simple", false, "authorization", authorization, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationPath, Type: "string", Format: ""})
+	if err != nil {
+		return nil, err
+	}
+
+	serverURL, err := url.Parse(server)
+	if err != nil {
+		return nil, err
+	}
+
+	operationPath := "/v1/authorizations/" + pathParam0 + "/captures"
+	if operationPath[0] == '/' {
+		operationPath = "." + operationPath
+	}
+
+	queryURL, err := serverURL.Parse(operationPath)
+	if err != nil {
+		return nil, err
+	}
+
+	req, err := http.NewRequest(http.MethodPost, queryURL.String(), body)
+	if err != nil {
+		return nil, err
+	}
+
+	req.Header.Add("Content-Type", contentType)
+
+	return req, nil
+}
+
+// NewReleaseAuthorizationRequest constructs an http.Request for the ReleaseAuthorization method
+func NewReleaseAuthorizationRequest(server string, authorization AuthorizationPath) (*http.Request, error) {
+	var err error
+
+	var pathParam0 string
+
+	pathParam0, err = runtime.StyleParamWithOptions("simple", false, "authorization", authorization, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationPath, Type: "string", Format: ""})
+	if err != nil {
+		return nil, err
+	}
+
+	serverURL, err := url.Parse(server)
+	if err != nil {
+		return nil, err
+	}
+
+	operationPath := "/v1/authorizations/" + pathParam0 + "/release"
+	if operationPath[0] == '/' {
+		operationPath = "." + operationPath
+	}
+
+	queryURL, err := serverURL.Parse(operationPath)
+	if err != nil {
+		return nil, err
+	}
+
+	req, err := http.NewRequest(http.MethodPost, queryURL.String(), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -2029,6 +2530,53 @@ type ClientWithResponsesInterface interface {
 	// Returns a wrapper object for the known response body format(s).
 	GetReadinessWithResponse(ctx context.Context, reqEditors ...RequestEditorFn) (*GetReadinessResponse, error)
 
+	// ListAuthorizationsWithResponse performs a GET /v1/authorizations (the `ListAuthorizations` operationId) request.
+	//
+	// Returns a wrapper object for the known response body format(s).
+	ListAuthorizationsWithResponse(ctx context.Context, reqEditors ...RequestEditorFn) (*ListAuthorizationsResponse, error)
+
+	// CreateAuthorizationWithBodyWithResponse Lets a key collect from this account, at most once per Idempotency-Key. A settled result has authorization_id.
+	//
+	// Takes any type of body and a specified content type, and returns a wrapper object for the known response body format(s).
+	//
+	// Corresponds with POST /v1/authorizations (the `CreateAuthorization` operationId).
+	CreateAuthorizationWithBodyWithResponse(ctx context.Context, params *CreateAuthorizationParams, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*CreateAuthorizationResponse, error)
+
+	// CreateAuthorizationWithResponse Lets a key collect from this account, at most once per Idempotency-Key. A settled result has authorization_id.
+	//
+	// Takes a body of the `application/json` content type, and returns a wrapper object for the known response body format(s).
+	//
+	// Corresponds with POST /v1/authorizations (the `CreateAuthorization` operationId).
+	CreateAuthorizationWithResponse(ctx context.Context, params *CreateAuthorizationParams, body CreateAuthorizationJSONRequestBody, reqEditors ...RequestEditorFn) (*CreateAuthorizationResponse, error)
+
+	// GetAuthorizationWithResponse Verifies any authorization. Before delivering, check guaranteed, expires_at and reference.
+	//
+	// Returns a wrapper object for the known response body format(s).
+	//
+	// Corresponds with GET /v1/authorizations/{authorization} (the `GetAuthorization` operationId).
+	GetAuthorizationWithResponse(ctx context.Context, authorization AuthorizationPath, reqEditors ...RequestEditorFn) (*GetAuthorizationResponse, error)
+
+	// CreateCaptureWithBodyWithResponse Pays all legs or none, at most once per number.
+	//
+	// Takes any type of body and a specified content type, and returns a wrapper object for the known response body format(s).
+	//
+	// Corresponds with POST /v1/authorizations/{authorization}/captures (the `CreateCapture` operationId).
+	CreateCaptureWithBodyWithResponse(ctx context.Context, authorization AuthorizationPath, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*CreateCaptureResponse, error)
+
+	// CreateCaptureWithResponse Pays all legs or none, at most once per number.
+	//
+	// Takes a body of the `application/json` content type, and returns a wrapper object for the known response body format(s).
+	//
+	// Corresponds with POST /v1/authorizations/{authorization}/captures (the `CreateCapture` operationId).
+	CreateCaptureWithResponse(ctx context.Context, authorization AuthorizationPath, body CreateCaptureJSONRequestBody, reqEditors ...RequestEditorFn) (*CreateCaptureResponse, error)
+
+	// ReleaseAuthorizationWithResponse Closes an authorization as its payee, or a mandate as its payer. A capture may have come first.
+	//
+	// Returns a wrapper object for the known response body format(s).
+	//
+	// Corresponds with POST /v1/authorizations/{authorization}/release (the `ReleaseAuthorization` operationId).
+	ReleaseAuthorizationWithResponse(ctx context.Context, authorization AuthorizationPath, reqEditors ...RequestEditorFn) (*ReleaseAuthorizationResponse, error)
+
 	// GetBalanceWithResponse performs a GET /v1/balance (the `GetBalance` operationId) request.
 	//
 	// Returns a wrapper object for the known response body format(s).
@@ -2362,6 +2910,260 @@ func (r GetReadinessResponse) StatusCode() int {
 
 // ContentType is a convenience method to retrieve the Content-Type value from the HTTP response headers
 func (r GetReadinessResponse) ContentType() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Header.Get("Content-Type")
+	}
+	return ""
+}
+
+type ListAuthorizationsResponse struct {
+	Body         []byte
+	HTTPResponse *http.Response
+	// JSON200 the response for an HTTP 200 `application/json` response
+	JSON200 *AuthorizationList
+	// JSONDefault the response for an HTTP default `application/json` response
+	JSONDefault *Failure
+}
+
+// GetJSON200 returns the response for an HTTP 200 `application/json` response
+func (r ListAuthorizationsResponse) GetJSON200() *AuthorizationList {
+	return r.JSON200
+}
+
+// GetJSONDefault returns the response for an HTTP default `application/json` response
+func (r ListAuthorizationsResponse) GetJSONDefault() *Failure {
+	return r.JSONDefault
+}
+
+// GetBody returns the raw response body bytes
+func (r ListAuthorizationsResponse) GetBody() []byte {
+	return r.Body
+}
+
+// Status returns HTTPResponse.Status
+func (r ListAuthorizationsResponse) Status() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Status
+	}
+	return http.StatusText(0)
+}
+
+// StatusCode returns HTTPResponse.StatusCode
+func (r ListAuthorizationsResponse) StatusCode() int {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.StatusCode
+	}
+	return 0
+}
+
+// ContentType is a convenience method to retrieve the Content-Type value from the HTTP response headers
+func (r ListAuthorizationsResponse) ContentType() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Header.Get("Content-Type")
+	}
+	return ""
+}
+
+type CreateAuthorizationResponse struct {
+	Body         []byte
+	HTTPResponse *http.Response
+	// JSON200 the response for an HTTP 200 `application/json` response
+	JSON200 *FinalResult
+	// JSON202 the response for an HTTP 202 `application/json` response
+	JSON202 *PendingResult
+	// JSONDefault the response for an HTTP default `application/json` response
+	JSONDefault *Failure
+}
+
+// GetJSON200 returns the response for an HTTP 200 `application/json` response
+func (r CreateAuthorizationResponse) GetJSON200() *FinalResult {
+	return r.JSON200
+}
+
+// GetJSON202 returns the response for an HTTP 202 `application/json` response
+func (r CreateAuthorizationResponse) GetJSON202() *PendingResult {
+	return r.JSON202
+}
+
+// GetJSONDefault returns the response for an HTTP default `application/json` response
+func (r CreateAuthorizationResponse) GetJSONDefault() *Failure {
+	return r.JSONDefault
+}
+
+// GetBody returns the raw response body bytes
+func (r CreateAuthorizationResponse) GetBody() []byte {
+	return r.Body
+}
+
+// Status returns HTTPResponse.Status
+func (r CreateAuthorizationResponse) Status() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Status
+	}
+	return http.StatusText(0)
+}
+
+// StatusCode returns HTTPResponse.StatusCode
+func (r CreateAuthorizationResponse) StatusCode() int {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.StatusCode
+	}
+	return 0
+}
+
+// ContentType is a convenience method to retrieve the Content-Type value from the HTTP response headers
+func (r CreateAuthorizationResponse) ContentType() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Header.Get("Content-Type")
+	}
+	return ""
+}
+
+type GetAuthorizationResponse struct {
+	Body         []byte
+	HTTPResponse *http.Response
+	// JSON200 the response for an HTTP 200 `application/json` response
+	JSON200 *AuthorizationState
+	// JSONDefault the response for an HTTP default `application/json` response
+	JSONDefault *Failure
+}
+
+// GetJSON200 returns the response for an HTTP 200 `application/json` response
+func (r GetAuthorizationResponse) GetJSON200() *AuthorizationState {
+	return r.JSON200
+}
+
+// GetJSONDefault returns the response for an HTTP default `application/json` response
+func (r GetAuthorizationResponse) GetJSONDefault() *Failure {
+	return r.JSONDefault
+}
+
+// GetBody returns the raw response body bytes
+func (r GetAuthorizationResponse) GetBody() []byte {
+	return r.Body
+}
+
+// Status returns HTTPResponse.Status
+func (r GetAuthorizationResponse) Status() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Status
+	}
+	return http.StatusText(0)
+}
+
+// StatusCode returns HTTPResponse.StatusCode
+func (r GetAuthorizationResponse) StatusCode() int {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.StatusCode
+	}
+	return 0
+}
+
+// ContentType is a convenience method to retrieve the Content-Type value from the HTTP response headers
+func (r GetAuthorizationResponse) ContentType() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Header.Get("Content-Type")
+	}
+	return ""
+}
+
+type CreateCaptureResponse struct {
+	Body         []byte
+	HTTPResponse *http.Response
+	// JSON200 the response for an HTTP 200 `application/json` response
+	JSON200 *CaptureResult
+	// JSON202 the response for an HTTP 202 `application/json` response
+	JSON202 *CaptureResult
+	// JSONDefault the response for an HTTP default `application/json` response
+	JSONDefault *Failure
+}
+
+// GetJSON200 returns the response for an HTTP 200 `application/json` response
+func (r CreateCaptureResponse) GetJSON200() *CaptureResult {
+	return r.JSON200
+}
+
+// GetJSON202 returns the response for an HTTP 202 `application/json` response
+func (r CreateCaptureResponse) GetJSON202() *CaptureResult {
+	return r.JSON202
+}
+
+// GetJSONDefault returns the response for an HTTP default `application/json` response
+func (r CreateCaptureResponse) GetJSONDefault() *Failure {
+	return r.JSONDefault
+}
+
+// GetBody returns the raw response body bytes
+func (r CreateCaptureResponse) GetBody() []byte {
+	return r.Body
+}
+
+// Status returns HTTPResponse.Status
+func (r CreateCaptureResponse) Status() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Status
+	}
+	return http.StatusText(0)
+}
+
+// StatusCode returns HTTPResponse.StatusCode
+func (r CreateCaptureResponse) StatusCode() int {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.StatusCode
+	}
+	return 0
+}
+
+// ContentType is a convenience method to retrieve the Content-Type value from the HTTP response headers
+func (r CreateCaptureResponse) ContentType() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Header.Get("Content-Type")
+	}
+	return ""
+}
+
+type ReleaseAuthorizationResponse struct {
+	Body         []byte
+	HTTPResponse *http.Response
+	// JSON200 the response for an HTTP 200 `application/json` response
+	JSON200 *AuthorizationState
+	// JSONDefault the response for an HTTP default `application/json` response
+	JSONDefault *Failure
+}
+
+// GetJSON200 returns the response for an HTTP 200 `application/json` response
+func (r ReleaseAuthorizationResponse) GetJSON200() *AuthorizationState {
+	return r.JSON200
+}
+
+// GetJSONDefault returns the response for an HTTP default `application/json` response
+func (r ReleaseAuthorizationResponse) GetJSONDefault() *Failure {
+	return r.JSONDefault
+}
+
+// GetBody returns the raw response body bytes
+func (r ReleaseAuthorizationResponse) GetBody() []byte {
+	return r.Body
+}
+
+// Status returns HTTPResponse.Status
+func (r ReleaseAuthorizationResponse) Status() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Status
+	}
+	return http.StatusText(0)
+}
+
+// StatusCode returns HTTPResponse.StatusCode
+func (r ReleaseAuthorizationResponse) StatusCode() int {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.StatusCode
+	}
+	return 0
+}
+
+// ContentType is a convenience method to retrieve the Content-Type value from the HTTP response headers
+func (r ReleaseAuthorizationResponse) ContentType() string {
 	if r.HTTPResponse != nil {
 		return r.HTTPResponse.Header.Get("Content-Type")
 	}
@@ -3373,6 +4175,95 @@ func (c *ClientWithResponses) GetReadinessWithResponse(ctx context.Context, reqE
 	return ParseGetReadinessResponse(rsp)
 }
 
+// ListAuthorizationsWithResponse performs a GET /v1/authorizations (the `ListAuthorizations` operationId) request.
+//
+// Returns a wrapper object for the known response body format(s).
+func (c *ClientWithResponses) ListAuthorizationsWithResponse(ctx context.Context, reqEditors ...RequestEditorFn) (*ListAuthorizationsResponse, error) {
+	rsp, err := c.ListAuthorizations(ctx, reqEditors...)
+	if err != nil {
+		return nil, err
+	}
+	return ParseListAuthorizationsResponse(rsp)
+}
+
+// CreateAuthorizationWithBodyWithResponse Lets a key collect from this account, at most once per Idempotency-Key. A settled result has authorization_id.
+//
+// Takes any type of body and a specified content type, and returns a wrapper object for the known response body format(s).
+//
+// Corresponds with POST /v1/authorizations (the `CreateAuthorization` operationId).
+func (c *ClientWithResponses) CreateAuthorizationWithBodyWithResponse(ctx context.Context, params *CreateAuthorizationParams, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*CreateAuthorizationResponse, error) {
+	rsp, err := c.CreateAuthorizationWithBody(ctx, params, contentType, body, reqEditors...)
+	if err != nil {
+		return nil, err
+	}
+	return ParseCreateAuthorizationResponse(rsp)
+}
+
+// CreateAuthorizationWithResponse Lets a key collect from this account, at most once per Idempotency-Key. A settled result has authorization_id.
+//
+// Takes a body of the `application/json` content type, and returns a wrapper object for the known response body format(s).
+//
+// Corresponds with POST /v1/authorizations (the `CreateAuthorization` operationId).
+func (c *ClientWithResponses) CreateAuthorizationWithResponse(ctx context.Context, params *CreateAuthorizationParams, body CreateAuthorizationJSONRequestBody, reqEditors ...RequestEditorFn) (*CreateAuthorizationResponse, error) {
+	rsp, err := c.CreateAuthorization(ctx, params, body, reqEditors...)
+	if err != nil {
+		return nil, err
+	}
+	return ParseCreateAuthorizationResponse(rsp)
+}
+
+// GetAuthorizationWithResponse Verifies any authorization. Before delivering, check guaranteed, expires_at and reference.
+//
+// Returns a wrapper object for the known response body format(s).
+//
+// Corresponds with GET /v1/authorizations/{authorization} (the `GetAuthorization` operationId).
+func (c *ClientWithResponses) GetAuthorizationWithResponse(ctx context.Context, authorization AuthorizationPath, reqEditors ...RequestEditorFn) (*GetAuthorizationResponse, error) {
+	rsp, err := c.GetAuthorization(ctx, authorization, reqEditors...)
+	if err != nil {
+		return nil, err
+	}
+	return ParseGetAuthorizationResponse(rsp)
+}
+
+// CreateCaptureWithBodyWithResponse Pays all legs or none, at most once per number.
+//
+// Takes any type of body and a specified content type, and returns a wrapper object for the known response body format(s).
+//
+// Corresponds with POST /v1/authorizations/{authorization}/captures (the `CreateCapture` operationId).
+func (c *ClientWithResponses) CreateCaptureWithBodyWithResponse(ctx context.Context, authorization AuthorizationPath, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*CreateCaptureResponse, error) {
+	rsp, err := c.CreateCaptureWithBody(ctx, authorization, contentType, body, reqEditors...)
+	if err != nil {
+		return nil, err
+	}
+	return ParseCreateCaptureResponse(rsp)
+}
+
+// CreateCaptureWithResponse Pays all legs or none, at most once per number.
+//
+// Takes a body of the `application/json` content type, and returns a wrapper object for the known response body format(s).
+//
+// Corresponds with POST /v1/authorizations/{authorization}/captures (the `CreateCapture` operationId).
+func (c *ClientWithResponses) CreateCaptureWithResponse(ctx context.Context, authorization AuthorizationPath, body CreateCaptureJSONRequestBody, reqEditors ...RequestEditorFn) (*CreateCaptureResponse, error) {
+	rsp, err := c.CreateCapture(ctx, authorization, body, reqEditors...)
+	if err != nil {
+		return nil, err
+	}
+	return ParseCreateCaptureResponse(rsp)
+}
+
+// ReleaseAuthorizationWithResponse Closes an authorization as its payee, or a mandate as its payer. A capture may have come first.
+//
+// Returns a wrapper object for the known response body format(s).
+//
+// Corresponds with POST /v1/authorizations/{authorization}/release (the `ReleaseAuthorization` operationId).
+func (c *ClientWithResponses) ReleaseAuthorizationWithResponse(ctx context.Context, authorization AuthorizationPath, reqEditors ...RequestEditorFn) (*ReleaseAuthorizationResponse, error) {
+	rsp, err := c.ReleaseAuthorization(ctx, authorization, reqEditors...)
+	if err != nil {
+		return nil, err
+	}
+	return ParseReleaseAuthorizationResponse(rsp)
+}
+
 // GetBalanceWithResponse performs a GET /v1/balance (the `GetBalance` operationId) request.
 //
 // Returns a wrapper object for the known response body format(s).
@@ -3784,6 +4675,185 @@ func ParseGetReadinessResponse(rsp *http.Response) (*GetReadinessResponse, error
 	switch {
 	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && rsp.StatusCode == 200:
 		var dest string
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSON200 = &dest
+
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && true:
+		var dest Failure
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSONDefault = &dest
+
+	}
+
+	return response, nil
+}
+
+// ParseListAuthorizationsResponse parses an HTTP response from a ListAuthorizationsWithResponse call
+func ParseListAuthorizationsResponse(rsp *http.Response) (*ListAuthorizationsResponse, error) {
+	bodyBytes, err := io.ReadAll(rsp.Body)
+	defer func() { _ = rsp.Body.Close() }()
+	if err != nil {
+		return nil, err
+	}
+
+	response := &ListAuthorizationsResponse{
+		Body:         bodyBytes,
+		HTTPResponse: rsp,
+	}
+
+	switch {
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && rsp.StatusCode == 200:
+		var dest AuthorizationList
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSON200 = &dest
+
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && true:
+		var dest Failure
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSONDefault = &dest
+
+	}
+
+	return response, nil
+}
+
+// ParseCreateAuthorizationResponse parses an HTTP response from a CreateAuthorizationWithResponse call
+func ParseCreateAuthorizationResponse(rsp *http.Response) (*CreateAuthorizationResponse, error) {
+	bodyBytes, err := io.ReadAll(rsp.Body)
+	defer func() { _ = rsp.Body.Close() }()
+	if err != nil {
+		return nil, err
+	}
+
+	response := &CreateAuthorizationResponse{
+		Body:         bodyBytes,
+		HTTPResponse: rsp,
+	}
+
+	switch {
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && rsp.StatusCode == 200:
+		var dest FinalResult
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSON200 = &dest
+
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && rsp.StatusCode == 202:
+		var dest PendingResult
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSON202 = &dest
+
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && true:
+		var dest Failure
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSONDefault = &dest
+
+	}
+
+	return response, nil
+}
+
+// ParseGetAuthorizationResponse parses an HTTP response from a GetAuthorizationWithResponse call
+func ParseGetAuthorizationResponse(rsp *http.Response) (*GetAuthorizationResponse, error) {
+	bodyBytes, err := io.ReadAll(rsp.Body)
+	defer func() { _ = rsp.Body.Close() }()
+	if err != nil {
+		return nil, err
+	}
+
+	response := &GetAuthorizationResponse{
+		Body:         bodyBytes,
+		HTTPResponse: rsp,
+	}
+
+	switch {
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && rsp.StatusCode == 200:
+		var dest AuthorizationState
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSON200 = &dest
+
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && true:
+		var dest Failure
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSONDefault = &dest
+
+	}
+
+	return response, nil
+}
+
+// ParseCreateCaptureResponse parses an HTTP response from a CreateCaptureWithResponse call
+func ParseCreateCaptureResponse(rsp *http.Response) (*CreateCaptureResponse, error) {
+	bodyBytes, err := io.ReadAll(rsp.Body)
+	defer func() { _ = rsp.Body.Close() }()
+	if err != nil {
+		return nil, err
+	}
+
+	response := &CreateCaptureResponse{
+		Body:         bodyBytes,
+		HTTPResponse: rsp,
+	}
+
+	switch {
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && rsp.StatusCode == 200:
+		var dest CaptureResult
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSON200 = &dest
+
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && rsp.StatusCode == 202:
+		var dest CaptureResult
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSON202 = &dest
+
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && true:
+		var dest Failure
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSONDefault = &dest
+
+	}
+
+	return response, nil
+}
+
+// ParseReleaseAuthorizationResponse parses an HTTP response from a ReleaseAuthorizationWithResponse call
+func ParseReleaseAuthorizationResponse(rsp *http.Response) (*ReleaseAuthorizationResponse, error) {
+	bodyBytes, err := io.ReadAll(rsp.Body)
+	defer func() { _ = rsp.Body.Close() }()
+	if err != nil {
+		return nil, err
+	}
+
+	response := &ReleaseAuthorizationResponse{
+		Body:         bodyBytes,
+		HTTPResponse: rsp,
+	}
+
+	switch {
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && rsp.StatusCode == 200:
+		var dest AuthorizationState
 		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
 			return nil, err
 		}

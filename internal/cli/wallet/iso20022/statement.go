@@ -112,14 +112,18 @@ func (s *StatementWriter) AddEntry(receipt *protocol.Receipt) error {
 
 func (s *StatementWriter) writeTransactionCode(receipt *protocol.Receipt) {
 	domain, family, subfamily := "XTND", "NTAV", "NTAV"
-	switch receipt.Kind {
-	case protocol.ReceiptDebit:
+	switch _, isAuthorization := receipt.GetAuthorizationID(); {
+	case isAuthorization: // The money stays the account holder's.
+	case receipt.IsCaptureLeg() && receipt.Kind == protocol.ReceiptDebit:
+		domain, family, subfamily = "PMNT", "RDDT", "PMDD"
+	case receipt.IsCaptureLeg():
+		domain, family, subfamily = "PMNT", "IDDT", "PMDD"
+	case receipt.Kind == protocol.ReceiptDebit:
 		domain, family, subfamily = "PMNT", "ICDT", "DMCT"
-	case protocol.ReceiptCredit:
+	case receipt.Kind == protocol.ReceiptCredit:
 		domain, family, subfamily = "PMNT", "RCDT", "DMCT"
-	case protocol.ReceiptRejected, protocol.ReceiptCancelled, protocol.ReceiptImported:
+	case receipt.UsesNonce():
 		domain, family, subfamily = "PMNT", "ICDT", "CHRG"
-	default:
 	}
 	s.entries.writeRaw("<BkTxCd><Domn><Cd>", domain, "</Cd><Fmly><Cd>", family, "</Cd><SubFmlyCd>", subfamily, "</SubFmlyCd></Fmly></Domn>",
 		"<Prtry><Cd>", receipt.GetEntryKind(), "</Cd><Issr>Nalora</Issr></Prtry></BkTxCd>")
@@ -128,8 +132,12 @@ func (s *StatementWriter) writeTransactionCode(receipt *protocol.Receipt) {
 func (s *StatementWriter) writeDetails(receipt *protocol.Receipt, amount uint64, indicator string) {
 	w, details := s.entries, []string{"id=" + receipt.TransactionID.String()}
 	endToEndID, remittance := notProvided, ""
-	// An importer would match the fee of a failed payment with that payment's ID or invoice, and book it as paid.
-	isPayment := indicator == "CRDT" || receipt.Kind == protocol.ReceiptDebit
+	// An importer would match a hold, or the fee of a failed payment, with that payment's ID or invoice, and book it as paid.
+	authorizationID, isAuthorization := receipt.GetAuthorizationID()
+	isPayment := !isAuthorization && (indicator == "CRDT" || receipt.Kind == protocol.ReceiptDebit)
+	if isAuthorization {
+		details = append(details, "authorization="+authorizationID.String())
+	}
 	if reference := string(receipt.Reference); isPayment && isXMLText(reference) {
 		endToEndID, remittance = parseReference(reference)
 	} else if reference != "" {

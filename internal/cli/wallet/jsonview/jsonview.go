@@ -43,6 +43,8 @@ type Result struct {
 	Reference
 	Time           time.Time           `json:"time,omitzero"`
 	PaymentKeyHash protocol.PaymentKey `json:"payment_key_hash,omitzero"` // As in Entry.
+	// AuthorizationID is that of the authorization that the transaction has created. It then has no Recipient.
+	AuthorizationID *protocol.AuthorizationID `json:"authorization_id,omitzero"`
 }
 
 // NewResult converts result.
@@ -73,6 +75,9 @@ func NewResult(result client.Result) Result {
 		output.Sender, output.Recipient = receipt.Account, receipt.Counterparty
 		if receipt.Kind == protocol.ReceiptCredit {
 			output.Sender, output.Recipient = receipt.Counterparty, receipt.Account
+		}
+		if output.AuthorizationID = findAuthorizationID(receipt); output.AuthorizationID != nil {
+			output.Recipient = protocol.Address{}
 		}
 		output.Amount = receipt.Amount
 		output.Fee, output.PaymentKeyHash = receipt.Fee, receipt.PaymentKey
@@ -109,6 +114,9 @@ type Balance struct {
 	IsFrozen    bool               `json:"frozen,omitzero"`
 	OrderCount  uint64             `json:"order_count,omitzero"`
 	Quorum      *Quorum            `json:"quorum,omitzero"`
+	// Reserved is in holds, and not in Balance. It is nil if the gateway has not proved it.
+	Reserved           *uint64 `json:"reserved,string,omitzero"`
+	AuthorizationCount int     `json:"authorization_count,omitzero"`
 }
 
 // Quorum is the keys and the limit of an account under m-of-n keys.
@@ -149,6 +157,9 @@ type Entry struct {
 	Reason string        `json:"reason,omitzero"` // Of a rejection.
 	// PaymentKeyHash is protocol.HashPaymentKey of the account and the payment's key. Only the payer's entry has it.
 	PaymentKeyHash protocol.PaymentKey `json:"payment_key_hash,omitzero"`
+	// AuthorizationID is set in the payer's entries that open, reduce or close an authorization. They have no Counterparty.
+	AuthorizationID *protocol.AuthorizationID `json:"authorization_id,omitzero"`
+	IsCapture       bool                      `json:"capture,omitzero"` // The debit or credit is one leg of a capture.
 }
 
 // NewEntry converts receipt.
@@ -157,6 +168,9 @@ func NewEntry(receipt *protocol.Receipt) Entry {
 		Sequence: receipt.Sequence, Time: receipt.Time.Time(), Kind: receipt.GetEntryKind(), Counterparty: receipt.Counterparty,
 		Amount: receipt.Amount, Fee: receipt.Fee, BalanceChange: receipt.ComputeBalanceChange(),
 		Reference: newReference(receipt.Reference), ID: receipt.TransactionID, Nonce: receipt.Nonce, PaymentKeyHash: receipt.PaymentKey,
+	}
+	if entry.AuthorizationID, entry.IsCapture = findAuthorizationID(receipt), receipt.IsCaptureLeg(); entry.AuthorizationID != nil {
+		entry.Counterparty = protocol.Address{}
 	}
 	if receipt.Kind == protocol.ReceiptRejected {
 		entry.Reason = receipt.Reason.String()

@@ -140,6 +140,58 @@ paths:
           description: The file that proves a settled payment from or to this account.
           content: {application/json: {schema: {$ref: "#/components/schemas/Proof"}}}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/authorizations:
+    post:
+      operationId: createAuthorization
+      summary: Lets a key collect from this account, at most once per Idempotency-Key. A settled result has authorization_id.
+      parameters:
+        - {name: Idempotency-Key, in: header, required: true, schema: {$ref: "#/components/schemas/PaymentKey"}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/AuthorizationTerms"}}}
+      responses:
+        "200": {$ref: "#/components/responses/FinalResult"}
+        "202": {$ref: "#/components/responses/PendingResult"}
+        default: {$ref: "#/components/responses/Failure"}
+    get:
+      operationId: listAuthorizations
+      responses:
+        "200":
+          description: The authorizations that this account has given, and that have not closed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AuthorizationList"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/authorizations/{authorization}:
+    parameters: [{$ref: "#/components/parameters/AuthorizationPath"}]
+    get:
+      operationId: getAuthorization
+      summary: Verifies any authorization. Before delivering, check guaranteed, expires_at and reference.
+      responses:
+        "200": {$ref: "#/components/responses/AuthorizationState"}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/authorizations/{authorization}/captures:
+    parameters: [{$ref: "#/components/parameters/AuthorizationPath"}]
+    post:
+      operationId: createCapture
+      summary: Pays all legs or none, at most once per number.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Capture"}}}
+      responses:
+        "200":
+          description: A final result. With not_executed, the authorization has closed without this capture.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CaptureResult"}}}
+        "202":
+          description: Repeat the request with the same number. With debited, the capture has executed and its legs will be credited.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CaptureResult"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/authorizations/{authorization}/release:
+    parameters: [{$ref: "#/components/parameters/AuthorizationPath"}]
+    post:
+      operationId: releaseAuthorization
+      summary: Closes an authorization as its payee, or a mandate as its payer. A capture may have come first.
+      responses:
+        "200": {$ref: "#/components/responses/AuthorizationState"}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/proofs/verify:
     post:
       operationId: verifyProof
@@ -229,6 +281,7 @@ components:
     token: {type: http, scheme: bearer, description: The content of a token file. A read token permits nothing that signs or submits.}
   parameters:
     Key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/PaymentKey"}, description: Encode a plus sign as %2B.}
+    AuthorizationPath: {name: authorization, in: path, required: true, schema: {$ref: "#/components/schemas/AuthorizationID"}}
     Link: {name: link, in: path, required: true, schema: {$ref: "#/components/schemas/RequestLink"}}
     Nonce: {name: nonce, in: path, required: true, schema: {type: integer, format: int64, minimum: 1}}
   responses:
@@ -241,6 +294,9 @@ components:
     RequestStatus:
       description: A payment request. Only the state paid means that the payee has the money.
       content: {application/json: {schema: {$ref: "#/components/schemas/PaymentRequest"}}}
+    AuthorizationState:
+      description: The verified state of an authorization.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Authorization"}}}
     Failure:
       description: An error with the status 400, 401, 403, 404, 409, 429 or 503.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
@@ -287,6 +343,7 @@ components:
         refund_id: {$ref: "#/components/schemas/RefundID"}
         original_id: {$ref: "#/components/schemas/Hash"}
         refundable: {$ref: "#/components/schemas/Amount"}
+        authorization_id: {$ref: "#/components/schemas/AuthorizationID"}
     RequestLink: {type: string, maxLength: 512, description: "A nalora: link."}
     RequestTerms:
       type: object
@@ -341,6 +398,79 @@ components:
         refunded: {$ref: "#/components/schemas/Amount"}
         refundable: {$ref: "#/components/schemas/Amount"}
         refunds: {type: array, items: {$ref: "#/components/schemas/Result"}}
+    AuthorizationID: {type: string, pattern: "^nalauth1", description: Whoever has it can read the authorization.}
+    AuthorizationType: {type: string, enum: [hold, mandate], description: A hold reserves the amount. The payer can revoke only a mandate.}
+    AuthorizationTerms:
+      type: object
+      required: [type, capture_key, amount]
+      properties:
+        type: {$ref: "#/components/schemas/AuthorizationType"}
+        capture_key: {$ref: "#/components/schemas/PublicKey"}
+        amount: {$ref: "#/components/schemas/Amount"}
+        reference: {type: string, maxLength: 64}
+        valid_for_seconds: {type: integer, format: int64, minimum: 1, description: "By default 7 days for a hold, and 366 for a mandate."}
+        starts_at: {type: string, format: date-time}
+        expires_at: {type: string, format: date-time, description: Replaces valid_for_seconds.}
+        period_seconds: {$ref: "#/components/schemas/Count"}
+        period_months: {$ref: "#/components/schemas/Count"}
+        hash_lock: {$ref: "#/components/schemas/Hash"}
+        payees: {type: array, minItems: 1, maxItems: 8, items: {$ref: "#/components/schemas/Address"}, description: By default captures can pay anybody.}
+        max_fee: {$ref: "#/components/schemas/Amount"}
+    Authorization:
+      type: object
+      required: [authorization_id, state, remaining, guaranteed]
+      description: A closed one has only the required fields. guaranteed is what this account can collect until expires_at.
+      properties:
+        authorization_id: {$ref: "#/components/schemas/AuthorizationID"}
+        state: {type: string, description: "open, expired or closed"}
+        remaining: {$ref: "#/components/schemas/Amount"}
+        guaranteed: {$ref: "#/components/schemas/Amount"}
+        type: {$ref: "#/components/schemas/AuthorizationType"}
+        payer: {$ref: "#/components/schemas/Address"}
+        capture_key: {$ref: "#/components/schemas/PublicKey"}
+        amount: {$ref: "#/components/schemas/Amount"}
+        reference: {type: string}
+        reference_hex: {type: string}
+        starts_at: {type: string, format: date-time}
+        expires_at: {type: string, format: date-time}
+        period_seconds: {$ref: "#/components/schemas/Count"}
+        period_months: {$ref: "#/components/schemas/Count"}
+        hash_lock: {$ref: "#/components/schemas/Hash"}
+        payees: {type: array, items: {$ref: "#/components/schemas/Address"}}
+        next_number: {$ref: "#/components/schemas/Count"}
+    AuthorizationList:
+      type: object
+      required: [authorizations]
+      properties:
+        authorizations: {type: array, items: {$ref: "#/components/schemas/Authorization"}}
+    CaptureLeg:
+      type: object
+      required: [amount]
+      description: The recipient, by default this account, gets the amount minus the fee.
+      properties:
+        recipient: {$ref: "#/components/schemas/Address"}
+        amount: {$ref: "#/components/schemas/Amount"}
+        reference: {type: string, maxLength: 64}
+    Capture:
+      type: object
+      required: [legs]
+      properties:
+        legs: {type: array, minItems: 1, maxItems: 8, items: {$ref: "#/components/schemas/CaptureLeg"}}
+        number: {type: integer, format: int64, minimum: 1, maximum: 65535, description: "From 1 without gaps. Without it, this is the only capture."}
+        final: {type: boolean, description: Closes the authorization after a capture with a number.}
+        preimage: {$ref: "#/components/schemas/Hash"}
+        max_fee: {$ref: "#/components/schemas/Amount"}
+    CaptureResult:
+      type: object
+      required: [authorization_id, number, status, final, legs]
+      properties:
+        authorization_id: {$ref: "#/components/schemas/AuthorizationID"}
+        number: {$ref: "#/components/schemas/Count"}
+        status: {type: string, description: "settled, not_executed, debited, refused or unknown"}
+        final: {type: boolean}
+        reason: {type: string}
+        detail: {type: string}
+        legs: {type: array, items: {$ref: "#/components/schemas/Result"}}
     ProvedPayment:
       type: object
       required: [network, id, sender, recipient, amount, time]
@@ -396,6 +526,8 @@ components:
         frozen: {type: boolean}
         order_count: {$ref: "#/components/schemas/Count"}
         quorum: {$ref: "#/components/schemas/Quorum"}
+        reserved: {$ref: "#/components/schemas/Amount"}
+        authorization_count: {$ref: "#/components/schemas/Count"}
     Quorum:
       type: object
       required: [threshold, keys, daily_limit, allowance]
@@ -424,6 +556,8 @@ components:
         nonce: {$ref: "#/components/schemas/Count"}
         reason: {type: string}
         payment_key_hash: {type: string}
+        authorization_id: {$ref: "#/components/schemas/AuthorizationID"}
+        capture: {type: boolean, description: The entry is one leg of a capture.}
     Statement:
       type: object
       required: [entries, summary]

@@ -122,6 +122,12 @@ func (s *server) buildEndpoints() map[string]endpointHandler {
 		"GET /metrics":                   s.registerMetrics(),
 		"GET /openapi.yaml":              handleSpecification,
 		"/":                              handleUnknownEndpoint,
+
+		"POST /v1/authorizations":                          s.wrapJSONHandler(s.handleAuthorization),
+		"GET /v1/authorizations":                           s.wrapJSONHandler(s.handleAuthorizationList),
+		"GET /v1/authorizations/{authorization}":           s.wrapJSONHandler(s.handleAuthorizationStatus),
+		"POST /v1/authorizations/{authorization}/captures": s.wrapJSONHandler(s.handleCapture),
+		"POST /v1/authorizations/{authorization}/release":  s.wrapJSONHandler(s.handleRelease),
 	}
 }
 
@@ -227,6 +233,9 @@ var errorCodes = []requestError{
 	{http.StatusBadRequest, "invalid_request", protocol.ErrInvalidPaymentKey},
 	{http.StatusBadRequest, "invalid_request", protocol.ErrInvalidRequest},
 	{http.StatusBadRequest, "invalid_request", client.ErrInvalidRefund},
+	{http.StatusBadRequest, "invalid_request", client.ErrInvalidAuthorization},
+	{http.StatusBadRequest, "invalid_request", protocol.ErrInvalidAuthorizationID},
+	{http.StatusConflict, "not_releasable", client.ErrNotReleasable},
 	{http.StatusConflict, "request_expired", client.ErrRequestExpired},
 	{http.StatusConflict, "unverified_signer", client.ErrUnverifiedSigner},
 	{http.StatusConflict, "refund_limit", client.ErrRefundLimit},

@@ -20,17 +20,17 @@ import (
 
 // handleBalance responds with status 503 and the last verified balance if the shard is stalled.
 func (s *server) handleBalance(ctx context.Context, _ *http.Request) (status int, body any, err error) {
-	balance, err := s.Account.GetBalance(ctx)
+	balance, reserved, err := s.Account.GetBalanceAndReserved(ctx)
 	if stale, isStale := errors.AsType[*lightclient.StaleError](err); isStale {
-		return http.StatusServiceUnavailable, map[string]any{
-			"code":          "stale",
-			"error":         err.Error(),
-			"last_verified": jsonview.NewBalance(stale.Balance, true),
-		}, nil
+		output := jsonview.NewBalance(stale.Balance, true)
+		output.SetReserved(reserved)
+		return http.StatusServiceUnavailable, map[string]any{"code": "stale", "error": err.Error(), "last_verified": output}, nil
 	} else if err != nil {
 		return 0, nil, err
 	}
-	return http.StatusOK, jsonview.NewBalance(balance, false), nil
+	output := jsonview.NewBalance(balance, false)
+	output.SetReserved(reserved)
+	return http.StatusOK, output, nil
 }
 
 func (s *server) handleTariff(ctx context.Context, _ *http.Request) (status int, body any, err error) {

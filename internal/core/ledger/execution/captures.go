@@ -9,7 +9,10 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// Reasons for skipping a capture, in addition to those of other transactions. Only the holder of the capture key gets them.
+// ErrEarlyCapture is the reason for skipping a capture that precedes its authorization, or the capture with the previous number.
+var ErrEarlyCapture = errors.New("the authorization or its previous capture has not executed")
+
+// Further reasons for skipping a capture. Only the holder of the capture key gets them.
 var (
 	// ErrCaptureTerms is wrapped if the authorization does not permit the capture at this block time.
 	ErrCaptureTerms = errors.New("the authorization does not permit the capture")
@@ -51,10 +54,10 @@ func (a *authorizer) authorizeCapture(transaction *protocol.Transaction) error {
 		return ErrExpired
 	case transaction.ValidUntil > a.blockTime.Add(protocol.MaxValidity):
 		return ErrValidityTooLong
-	case open.Authorization == nil || open.id != capture.Authorization || open.CaptureKey != transaction.Key:
+	case open.Authorization == nil || transaction.Nonce != slotNonce+1:
+		return ErrEarlyCapture
+	case open.id != capture.Authorization || open.CaptureKey != transaction.Key:
 		return ErrWrongKey
-	case transaction.Nonce != slotNonce+1:
-		return ErrNonceTooHigh
 	}
 	if a.capture = capture; len(capture.Legs) == 0 {
 		return nil
