@@ -83,9 +83,9 @@ const (
 	// The response needs the archive. Repeat the element in a request without skip_archive.
 	RefusalCode_REFUSAL_CODE_ARCHIVE_SKIPPED RefusalCode = 28
 	// The terms of the authorization do not permit the capture.
-	RefusalCode_REFUSAL_CODE_CAPTURE_NOT_PERMITTED RefusalCode = 40
+	RefusalCode_REFUSAL_CODE_CAPTURE_NOT_PERMITTED RefusalCode = 29
 	// The payer of a mandate lacks the funds or the daily limit for the capture, or has replaced its key.
-	RefusalCode_REFUSAL_CODE_CAPTURE_UNFUNDED RefusalCode = 41
+	RefusalCode_REFUSAL_CODE_CAPTURE_UNFUNDED RefusalCode = 30
 )
 
 // Enum value maps for RefusalCode.
@@ -120,8 +120,8 @@ var (
 		26: "REFUSAL_CODE_FROZEN",
 		27: "REFUSAL_CODE_DAILY_LIMIT",
 		28: "REFUSAL_CODE_ARCHIVE_SKIPPED",
-		40: "REFUSAL_CODE_CAPTURE_NOT_PERMITTED",
-		41: "REFUSAL_CODE_CAPTURE_UNFUNDED",
+		29: "REFUSAL_CODE_CAPTURE_NOT_PERMITTED",
+		30: "REFUSAL_CODE_CAPTURE_UNFUNDED",
 	}
 	RefusalCode_value = map[string]int32{
 		"REFUSAL_CODE_UNSPECIFIED":           0,
@@ -153,8 +153,8 @@ var (
 		"REFUSAL_CODE_FROZEN":                26,
 		"REFUSAL_CODE_DAILY_LIMIT":           27,
 		"REFUSAL_CODE_ARCHIVE_SKIPPED":       28,
-		"REFUSAL_CODE_CAPTURE_NOT_PERMITTED": 40,
-		"REFUSAL_CODE_CAPTURE_UNFUNDED":      41,
+		"REFUSAL_CODE_CAPTURE_NOT_PERMITTED": 29,
+		"REFUSAL_CODE_CAPTURE_UNFUNDED":      30,
 	}
 )
 
@@ -3224,8 +3224,8 @@ const file_nalora_v1_gateway_proto_rawDesc = "" +
 	"\x13REFUSAL_CODE_FROZEN\x10\x1a\x12\x1c\n" +
 	"\x18REFUSAL_CODE_DAILY_LIMIT\x10\x1b\x12 \n" +
 	"\x1cREFUSAL_CODE_ARCHIVE_SKIPPED\x10\x1c\x12&\n" +
-	"\"REFUSAL_CODE_CAPTURE_NOT_PERMITTED\x10(\x12!\n" +
-	"\x1dREFUSAL_CODE_CAPTURE_UNFUNDED\x10)2\xea\t\n" +
+	"\"REFUSAL_CODE_CAPTURE_NOT_PERMITTED\x10\x1d\x12!\n" +
+	"\x1dREFUSAL_CODE_CAPTURE_UNFUNDED\x10\x1e2\xea\t\n" +
 	"\x0eGatewayService\x12?\n" +
 	"\x06Submit\x12\x18.nalora.v1.SubmitRequest\x1a\x19.nalora.v1.SubmitResponse0\x01\x12K\n" +
 	"\tSubmitOne\x12\x1b.nalora.v1.SubmitOneRequest\x1a\x1c.nalora.v1.SubmitOneResponse\"\x03\x90\x02\x02\x12Q\n" +

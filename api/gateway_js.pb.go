@@ -72,9 +72,9 @@ const (
 	// The response needs the archive. Repeat the element in a request without skip_archive.
 	RefusalCode_REFUSAL_CODE_ARCHIVE_SKIPPED RefusalCode = 28
 	// The terms of the authorization do not permit the capture.
-	RefusalCode_REFUSAL_CODE_CAPTURE_NOT_PERMITTED RefusalCode = 40
+	RefusalCode_REFUSAL_CODE_CAPTURE_NOT_PERMITTED RefusalCode = 29
 	// The payer of a mandate lacks the funds or the daily limit for the capture, or has replaced its key.
-	RefusalCode_REFUSAL_CODE_CAPTURE_UNFUNDED RefusalCode = 41
+	RefusalCode_REFUSAL_CODE_CAPTURE_UNFUNDED RefusalCode = 30
 )
 
 // Enum value maps for RefusalCode.
@@ -109,8 +109,8 @@ var (
 		26: "REFUSAL_CODE_FROZEN",
 		27: "REFUSAL_CODE_DAILY_LIMIT",
 		28: "REFUSAL_CODE_ARCHIVE_SKIPPED",
-		40: "REFUSAL_CODE_CAPTURE_NOT_PERMITTED",
-		41: "REFUSAL_CODE_CAPTURE_UNFUNDED",
+		29: "REFUSAL_CODE_CAPTURE_NOT_PERMITTED",
+		30: "REFUSAL_CODE_CAPTURE_UNFUNDED",
 	}
 	RefusalCode_value = map[string]int32{
 		"REFUSAL_CODE_UNSPECIFIED":           0,
@@ -142,8 +142,8 @@ var (
 		"REFUSAL_CODE_FROZEN":                26,
 		"REFUSAL_CODE_DAILY_LIMIT":           27,
 		"REFUSAL_CODE_ARCHIVE_SKIPPED":       28,
-		"REFUSAL_CODE_CAPTURE_NOT_PERMITTED": 40,
-		"REFUSAL_CODE_CAPTURE_UNFUNDED":      41,
+		"REFUSAL_CODE_CAPTURE_NOT_PERMITTED": 29,
+		"REFUSAL_CODE_CAPTURE_UNFUNDED":      30,
 	}
 )
 
