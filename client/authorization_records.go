@@ -59,7 +59,7 @@ func (r *recordRead) run(ctx context.Context, readBalance func(context.Context) 
 	balance, err := readBalance(context.WithValue(ctx, recordReadKey{}, r))
 	if verified, _ := acceptStale(balance, err); verified != nil {
 		if records, isFound := r.byHeader.Load(verified.Header); isFound {
-			return balance, records.(*protocol.Records), err //nolint:errcheck,forcetypeassert // The map has no other type.
+			return balance, records.(*protocol.Records), err
 		}
 	}
 	return balance, nil, err

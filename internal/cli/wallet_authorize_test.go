@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -27,7 +28,8 @@ func TestHoldIsVerifiedSplitRefundedAndProved(t *testing.T) {
 	user.createWallet("shop.key", "1")
 	user.runCommand("wallet", "send", payer, "1000")
 	asPayer, asShop := []string{"wallet", "--wallet", "payer.key"}, []string{"wallet", "--wallet", "shop.key"}
-	authorize := append(asPayer, "authorize", readPublicKey(user, "shop.key"), "300", "--key", "hotel", "--reference", "room 7")
+	authorize := slices.Concat(asPayer, []string{"authorize", readPublicKey(user, "shop.key"), "300", "--key", "hotel", "--reference",
+		"room 7"})
 	created := user.runJSON(authorize...)
 	id := created["authorization_id"].(string)
 	require.Equal(t, created, user.runJSON(authorize...), "a repeat has a later default expiry")
@@ -44,7 +46,7 @@ func TestHoldIsVerifiedSplitRefundedAndProved(t *testing.T) {
 	user.requireFailure("names another capture key", "wallet", "capture", id, "5", "--wallet", "courier.key")
 	user.requireFailure("exceed the remaining amount", append(asShop, "capture", id, "301")...)
 	user.requireFailure("the next one is 1", append(asShop, "capture", id, "5", "--number", "2")...)
-	capture := append(asShop, "capture", id, "200", courier+"=20", "--reference", "2 nights")
+	capture := slices.Concat(asShop, []string{"capture", id, "200", courier + "=20", "--reference", "2 nights"})
 	captured := user.runJSON(capture...)
 	require.Subset(t, getLeg(captured, 0), map[string]any{"status": "settled", "amount": "199", "fee": "1", "sender": payer})
 	require.Equal(t, captured, user.runJSON(append(capture, "--state", "other-host")...))

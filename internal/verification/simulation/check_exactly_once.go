@@ -74,7 +74,8 @@ func (m *ledgerModel) isFinal(submitted *submission) bool {
 func (s *shard) applyReceipts(result *ledger.Result) {
 	balances := s.ledger.balances
 	for index := range result.Receipts {
-		if s.applyFirmReceipt(&result.Receipts[index]) || s.isRestartMarker(&result.Receipts[index]) {
+		if s.applyFirmReceipt(&result.Receipts[index]) || s.isRestartMarker(&result.Receipts[index]) ||
+			s.applyAuthorizationReceipt(&result.Receipts[index], result.Version.Header.Epoch) {
 			continue
 		}
 		switch receipt := &result.Receipts[index]; receipt.Kind {
@@ -98,6 +99,7 @@ func (s *shard) applyReceipts(result *ledger.Result) {
 	s.wallet.balances = append(s.wallet.balances, balances[s.accounts[0].address])
 	s.wallet.finalizedAt = append(s.wallet.finalizedAt, s.Now())
 	s.checkAcknowledgements(result.Version)
+	s.checkAuthorizations(result.Version)
 	s.forgetKeys()
 	s.advancePayers()
 }

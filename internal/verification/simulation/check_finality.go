@@ -32,6 +32,7 @@ func (p *process) checkCommit(_ time.Time, results []*ledger.Result, tip *protoc
 	s.checkRecentKeys(h, p.replica.Chain().State())
 	state := p.replica.Chain().State()
 	s.checkFirmState(h, state)
+	s.checkReserve(h, state)
 	holdings, supply := state.SumHoldings(), state.Head().Registry.ComputeSupply(&s.genesis.Shards[s.id])
 	s.checkFact(TagExactlyOnce, holdings == supply, "%s accounts for %d of the supply %d", h, holdings, supply)
 }

@@ -43,6 +43,9 @@ func (s *shard) startLoad() {
 	if s.firm != nil {
 		s.repeatAtRandom(s.plan.meanBatchGap/2, s.submitFirmTransaction)
 	}
+	if s.customer != nil {
+		s.repeatAtRandom(s.plan.meanBatchGap, s.submitAuthorizationTransactions)
+	}
 	if s.plan.hasBursts() {
 		s.repeatAtRandom(s.plan.faultPeriod/2, s.submitBurst)
 	}

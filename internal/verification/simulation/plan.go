@@ -50,6 +50,7 @@ const (
 // plan holds the choices that are made before a run starts.
 type plan struct {
 	hasFirms      bool
+	hasCustomers  bool
 	seed          uint64
 	faultPeriod   time.Duration
 	epochDuration time.Duration

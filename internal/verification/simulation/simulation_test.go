@@ -47,6 +47,12 @@ func TestSeedsKeepEveryPromise(t *testing.T) {
 	for _, name := range []string{"entry issued", "entry redeemed", "entry frozen", "rejection frozen", "rejection daily_limit"} {
 		assert.Positive(t, counts["firm "+name], name)
 	}
+	for _, name := range []string{
+		"capture in a later epoch", "capture in a later period", "capture in a reused slot", "release by the payee", "release by the payer",
+		"expired authorization", "rejection authorization_reserved",
+	} {
+		assert.Positive(t, counts[name], name)
+	}
 	assert.Positive(t, counts["repaired record"])
 	assert.Positive(t, counts["restart ceremony"])
 }

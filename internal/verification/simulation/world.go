@@ -52,7 +52,8 @@ type shard struct {
 	id          protocol.ShardID
 	allocations protocol.Allocations
 	accounts    []*account
-	firm        *firm // Nil unless the plan has firms.
+	firm        *firm     // Nil unless the plan has firms.
+	customer    *customer // Nil unless the plan has customers.
 	validators  []*host
 	// gateways stop only at a damaged checkpoint. The first is honest, and is the other shards' seed.
 	gateways []*host
@@ -97,6 +98,9 @@ func (w *world) createShard(id protocol.ShardID) *shard {
 	s.createAccounts()
 	if w.plan.hasFirms {
 		s.createFirm()
+	}
+	if w.plan.hasCustomers {
+		s.createCustomer()
 	}
 	entry := protocol.GenesisShard{UnionAccount: s.getOwner().address, AllocationsHash: protocol.HashValue(&s.allocations)}
 	for _, allocation := range s.allocations {

@@ -51,7 +51,7 @@ func decodeAuthorization(request *http.Request) (decoded client.AuthorizationReq
 		return decoded, newInvalidRequestError(fmt.Errorf("type is %.20q, expected hold or mandate", body.Type))
 	case body.ValidForSeconds != nil && *body.ValidForSeconds == 0, body.HashLock != nil && body.HashLock.IsZero(),
 		body.Payees != nil && len(body.Payees) == 0:
-		return decoded, newInvalidRequestError(errors.New("valid_for_seconds, hash_lock or payees is zero or empty; omit it for the default"))
+		return decoded, newInvalidRequestError(errors.New("valid_for_seconds, hash_lock or payees is zero or empty; omit it instead"))
 	case body.ValidForSeconds != nil:
 		decoded.ValidFor = time.Duration(*body.ValidForSeconds) * time.Second
 	}
@@ -63,7 +63,7 @@ func decodeAuthorization(request *http.Request) (decoded client.AuthorizationReq
 	terms.Amount, errs[0] = parseAmount("amount", body.Amount)
 	terms.StartsAt, errs[1] = convertTime("starts_at", body.StartsAt)
 	terms.ExpiresAt, errs[2] = convertTime("expires_at", body.ExpiresAt)
-	decoded.MaxFee, errs[3] = parseOptionalAmount("max_fee", body.MaxFee)
+	decoded.MaxFee, errs[3] = parseMaxFee(body.MaxFee)
 	decoded.Terms = terms
 	return decoded, cmp.Or(errs[:]...)
 }
@@ -131,7 +131,7 @@ func decodeCapture(request *http.Request) (capture client.Capture, err error) {
 		}
 		capture.Legs = append(capture.Legs, leg)
 	}
-	capture.MaxFee, err = parseOptionalAmount("max_fee", body.MaxFee)
+	capture.MaxFee, err = parseMaxFee(body.MaxFee)
 	return capture, err
 }
 

@@ -95,7 +95,7 @@ func (s *server) handleRequestPayment(ctx context.Context, request *http.Request
 		return 0, nil, err
 	}
 	amount, amountErr := parseAmount("amount", body.Amount)
-	maxFee, err := parseOptionalAmount("max_fee", body.MaxFee)
+	maxFee, err := parseMaxFee(body.MaxFee)
 	if err = cmp.Or(amountErr, err); err != nil {
 		return 0, nil, err
 	}

@@ -41,12 +41,12 @@ func parseAmount(name string, value jsontext.Value) (uint64, error) {
 	return amount, nil
 }
 
-// parseOptionalAmount returns nil for an absent value.
-func parseOptionalAmount(name string, value *jsontext.Value) (*uint64, error) {
+// parseMaxFee returns nil for an absent value.
+func parseMaxFee(value *jsontext.Value) (*uint64, error) {
 	if value == nil {
 		return nil, nil
 	}
-	amount, err := parseAmount(name, *value)
+	amount, err := parseAmount("max_fee", *value)
 	return &amount, err
 }
 
@@ -74,7 +74,7 @@ func (s *server) decodePayment(request *http.Request) (payment client.Payment, e
 	if payment.Amount, err = parseAmount("amount", body.Amount); err != nil {
 		return payment, err
 	}
-	payment.MaxFee, err = parseOptionalAmount("max_fee", body.MaxFee)
+	payment.MaxFee, err = parseMaxFee(body.MaxFee)
 	return payment, err
 }
 

@@ -27,7 +27,7 @@ func decodeRefund(request *http.Request) (refund client.Refund, err error) {
 			return refund, cmp.Or(err, newInvalidRequestError(errors.New("amount is 0; omit it to refund all that remains")))
 		}
 	}
-	refund.MaxFee, err = parseOptionalAmount("max_fee", body.MaxFee)
+	refund.MaxFee, err = parseMaxFee(body.MaxFee)
 	return refund, err
 }
 
