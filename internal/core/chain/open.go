@@ -142,7 +142,8 @@ func (c *Chain) recoverChain() error {
 		return err
 	}
 	c.maintenance.evictedEnd = stored.restart.replayPosition
-	if err = c.replayLogs(stored.restart.replayPosition); err == nil && !c.config.isReadOnly {
+	err = c.preloadDuring(func() error { return c.replayLogs(stored.restart.replayPosition) })
+	if err == nil && !c.config.isReadOnly {
 		c.state.PrepareMigration()
 	}
 	return err

@@ -33,8 +33,9 @@ type pager struct {
 	// queue holds the resident pages from 1 to lastQueuedPage, in the order of their eviction.
 	queue           []uint32
 	lastQueuedPage  uint32
-	loadedCount     int // Since the last eviction.
-	nextPreloadPage uint32
+	loadedCount     int      // Since the last eviction.
+	preload         *Preload // Nil unless one is unfinished.
+	isPreloaded     bool
 	readerCount     int
 	recordAllocator paged.Allocator[recordstore.Page]
 	nodeAllocator   paged.Allocator[merkle.Page]
@@ -83,6 +84,7 @@ func (t *Table) IsNonResident(address *protocol.Address) bool {
 // unless that is nil. It can miss an account, which FindAccount then loads.
 func (t *Table) LoadAccounts(count int, getAddress func(position int) *protocol.Address, isNeeded func(position int) bool) {
 	var unknown []protocol.Address
+	t.pager.preload.installFinished()
 	for begin := 0; begin < count && t.pager.absentCount > 0; begin += 2 * prefetch.BatchSize {
 		batch := make([]*protocol.Address, 0, 2*prefetch.BatchSize)
 		for position := begin; position < min(count, begin+cap(batch)); position++ {
@@ -134,7 +136,9 @@ func (t *Table) loadRecords(indexes []uint32) {
 		return
 	}
 	slices.Sort(pageIndexes)
-	pages := t.allocatePages(slices.Compact(pageIndexes))
+	pageIndexes = slices.Compact(pageIndexes)
+	t.pager.preload.withdrawPages(pageIndexes)
+	pages := t.allocatePages(pageIndexes)
 	t.runReads(t.pager.readerCount, len(pages), pagestore.MaxBatchPages, func(begin, end int) { t.newBatch(pages[begin:end]).MustRead() })
 	t.installPages(pages)
 }
