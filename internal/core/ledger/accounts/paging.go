@@ -17,7 +17,7 @@ import (
 // pager keeps the pages of idle accounts out of memory. An absent page is its content in stored with its delta on top,
 // and its accounts are not in the accountIndex. The first page, and a last page that is not full, are never absent.
 type pager struct {
-	// mutex is held while a page is installed or evicted or stored changes, and by a View while it looks at them.
+	// mutex is held while a page is allocated, installed or evicted or stored changes, and by a View or a Preload while it looks at them.
 	mutex   sync.Mutex
 	stored  *pagestore.Table // Nil if the table has no indexed checkpoint.
 	changes *ChangeSet       // Since the version of stored.
@@ -146,6 +146,8 @@ func (t *Table) loadRecords(indexes []uint32) {
 // allocatePages returns the memory for the pages at pageIndexes.
 func (t *Table) allocatePages(pageIndexes []uint32) []pagestore.Page {
 	p, pages := &t.pager, make([]pagestore.Page, len(pageIndexes))
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	liveCount := min(t.Size, cmp.Or(p.maxResidentCount, t.Size)) / pageLength
 	for position, pageIndex := range pageIndexes {
 		pages[position] = pagestore.Page{

@@ -2,7 +2,6 @@ package accounts
 
 import (
 	"github.com/nalora/nalora/internal/core/ledger/commitment"
-	"github.com/nalora/nalora/internal/core/ledger/merkle"
 	"github.com/nalora/nalora/internal/core/ledger/paged"
 	"github.com/nalora/nalora/internal/core/ledger/pagestore"
 	"github.com/nalora/nalora/internal/core/ledger/parallel"
@@ -21,11 +20,9 @@ type Preload struct {
 	roots  []commitment.Roots // By page.
 
 	// The pager's mutex guards the remaining fields.
-	unreadPages     recordstore.IndexSet
-	nextPage        int
-	finished        []pagestore.Page
-	recordAllocator paged.Allocator[recordstore.Page]
-	nodeAllocator   paged.Allocator[merkle.Page]
+	unreadPages recordstore.IndexSet
+	nextPage    int
+	finished    []pagestore.Page
 }
 
 // NeedsPreload reports whether the table has absent pages that no Preload has tried to read, and memory for all of them.
@@ -77,7 +74,7 @@ func (p *Preload) takeBatch() *pagestore.Batch {
 		if pageIndex := uint32(p.nextPage); p.unreadPages.ContainsIndex(pageIndex) {
 			pages = append(pages, pagestore.Page{
 				Index: pageIndex, Roots: p.roots[pageIndex], Delta: pager.deltas[pageIndex],
-				Records: p.recordAllocator.Allocate(len(p.roots)), Nodes: p.nodeAllocator.Allocate(len(p.roots)),
+				Records: pager.recordAllocator.Allocate(len(p.roots)), Nodes: pager.nodeAllocator.Allocate(len(p.roots)),
 			})
 		}
 	}
