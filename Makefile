@@ -29,6 +29,7 @@ check:
 # The simulator's tests, with the long sweeps that -short leaves out.
 test-sweeps:
 	go test -timeout 30m ./internal/verification/simulation
+	go test -timeout 30m -tags version6 -run '^TestUpgrade' ./internal/core/ledger ./internal/verification/simulation
 
 # The recovery model's exhaustive searches.
 test-model:
@@ -85,7 +86,7 @@ race-build:
 # Builds the simulator with each seeded bug, and expects it to fail.
 MUTATION_TEST = go test -count=1 -timeout 0 -v -parallel 5 ./internal/verification/simulation -mutation-seeds 20000
 mutations:
-	$(MUTATION_TEST) -run '^Test(Scenario)?MutationsAreCaught$$'
+	$(MUTATION_TEST) -run '^Test(Scenario|Upgrade)?MutationsAreCaught$$'
 
 # The same for the proxies' fault test, which runs in real time.
 client-mutations:

@@ -78,6 +78,9 @@ func (s *shard) applyReceipts(result *ledger.Result) {
 			s.applyAuthorizationReceipt(&result.Receipts[index], result.Version.Header.Epoch) {
 			continue
 		}
+		if driver := s.plan.upgrade; driver != nil && driver.checkReceipt(s, result, &result.Receipts[index]) {
+			continue
+		}
 		switch receipt := &result.Receipts[index]; receipt.Kind {
 		case protocol.ReceiptDebit, protocol.ReceiptRejected, protocol.ReceiptCancelled, protocol.ReceiptCredit:
 			submitted := s.ledger.submissions[receipt.TransactionID]

@@ -159,6 +159,9 @@ func (w *world) findUnconverged() (tag Tag, reason string) {
 			return tag, reason
 		}
 	}
+	if w.plan.upgrade != nil {
+		return TagLiveness, w.plan.upgrade.findUnconverged()
+	}
 	return "", ""
 }
 

@@ -102,7 +102,8 @@ func (s *shard) startFaults() {
 
 // allowsCrash reports whether an event may now trigger a crash.
 func (s *shard) allowsCrash() bool {
-	return s.isFaultPeriod() && s.profile != profileStall && s.profile != profileByzantine && s.profile != profileRollback
+	return s.isFaultPeriod() && s.profile != profileStall && s.profile != profileByzantine && s.profile != profileRollback &&
+		s.profile != profileFaultless
 }
 
 // interruptDownload runs after a response with blocks or a part of a snapshot. Sometimes it ends the download there.

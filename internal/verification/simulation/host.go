@@ -184,6 +184,9 @@ func (p *process) assembleComponent() {
 		p.byzantine.SetComponent(p.component)
 		p.component = p.byzantine
 	}
+	if driver := p.host.shard.plan.upgrade; driver != nil {
+		p.component = driver.wrapComponent(p)
+	}
 }
 
 func (p *process) openReplica() (*replica.Replica, error) {
@@ -232,6 +235,7 @@ func (p *process) openReplica() (*replica.Replica, error) {
 			Publish:   func(routes peer.Routes) { p.routes = routes },
 		},
 		Signer: signer, SignerDirectory: signerDirectory, IsRestored: h.disk.needsRestoredFlag,
+		Upgrades:         p.createUpgradeTracker(),
 		ReadCreationTime: func(string) time.Time { return startTime.Add(h.disk.copiedAt) },
 		Network:          p, Compute: p, Random: random, Logger: logger,
 		MaxCatchUpBytes: s.plan.maxCatchUpBytes, Instances: p, RestartOrder: h.restartOrder, AbandonedBranch: h.abandonedBranch,

@@ -52,7 +52,8 @@ func (m mutation) runTests(t *testing.T, arguments ...string) string {
 
 // TestMutationsMatchTheSource keeps an edit from disabling a mutation between two runs of `make mutations`.
 func TestMutationsMatchTheSource(t *testing.T) {
-	for _, m := range slices.Concat(mutations, reversionMutations, clientMutations, slices.Collect(maps.Values(scenarioMutations))) {
+	for _, m := range slices.Concat(mutations, reversionMutations, clientMutations, upgradeMutations,
+		slices.Collect(maps.Values(scenarioMutations))) {
 		path, source := m.mutateSource(t)
 		_, err := parser.ParseFile(token.NewFileSet(), path, source, 0)
 		require.NoError(t, err, m.name)

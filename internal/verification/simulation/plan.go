@@ -45,6 +45,8 @@ const (
 	profileRollback profile = "rollback"
 	// One or two shards are rolled back, and their ceremonies may revert final blocks. It applies to every shard of a run.
 	profileReversion profile = "reversion"
+	// No event triggers a crash. No seed draws it.
+	profileFaultless profile = "faultless"
 )
 
 // plan holds the choices that are made before a run starts.
@@ -64,6 +66,7 @@ type plan struct {
 	shards                            []shardPlan
 	// hasClosingSnapshots means that profileReversion takes its snapshots between a closing block's notarization and finalization.
 	hasClosingSnapshots bool
+	upgrade             upgradeDriver // Nil unless the run activates a protocol version.
 }
 
 type shardPlan struct {

@@ -141,6 +141,9 @@ func (w *world) generateKey() *protocol.PrivateKey {
 }
 
 func (w *world) runScenario() {
+	if w.plan.upgrade != nil {
+		w.plan.upgrade.startUpgrade(w)
+	}
 	for _, created := range w.hosts {
 		created.installSigner(true)
 		if created.isGateway() {
