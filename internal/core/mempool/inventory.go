@@ -13,8 +13,8 @@ import (
 var tagInventory = codec.Tag{Domain: "BI", Version: 1}
 
 // BatchInventory is the other payload of peer.TopicBatch. From a gateway it lists the unconsumed batches, and in
-// a validator's reply those of them that the validator lacks. It shares the batches' topic, so it never
-// arrives before a batch that it lists.
+// a validator's reply those of them that the validator lacks. An empty one from the leader says that it has resigned.
+// It shares the batches' topic, so it never arrives before a batch that it lists.
 type BatchInventory struct {
 	IDs []protocol.Hash
 }

@@ -33,6 +33,9 @@ func (t *Tracker) computeVersion(now time.Time, activeVersion, silentVersion uin
 func (t *Tracker) SelectReadyVersion(
 	now time.Time, document *protocol.StakeDocument, registry *protocol.Registry,
 ) (version uint64, isDue bool) {
+	if t.config.Version < document.GetActiveVersion() {
+		return 0, false // The node is about to stop.
+	}
 	possibleVersion := t.computeVersion(now, document.GetActiveVersion(), t.config.Version)
 	if !registry.NeedsReady(t.self) {
 		return possibleVersion, registry.IsWithdrawal(t.self, possibleVersion)

@@ -103,6 +103,8 @@ func TestMemberAnnouncesAVersionThatTwoThirdsOfItsGatewaysSupport(t *testing.T) 
 	f.requireNotice(oldVersion)
 	f.document.ProtocolVersion = newVersion
 	f.requireNotice(newVersion)
+	f.document.ProtocolVersion++
+	f.requireNotice(0)
 }
 
 func TestOnlyARollbackWithdrawsAnAnnouncement(t *testing.T) {

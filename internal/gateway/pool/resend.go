@@ -43,6 +43,10 @@ func (p *Pool) ResendMissing(now time.Time, member peer.ID, payload []byte) erro
 	if err := codec.Decode(payload, &missing); err != nil {
 		return err
 	}
+	if len(missing.IDs) == 0 {
+		p.observeResignation(now, member)
+		return nil
+	}
 	if now.Sub(p.resentAt[member]) < resendInterval {
 		return nil
 	}

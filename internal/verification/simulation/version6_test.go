@@ -241,7 +241,8 @@ func (u *upgradeRun) checkBlocks() {
 	for _, s := range u.shards {
 		for _, result := range s.history[u.checkedHeights[s]:] {
 			if version := result.Version; version.Header.IsClosing() {
-				if previous := s.committees[version.Header.Epoch]; previous.Document.ProtocolVersion != version.Committee.Document.ProtocolVersion {
+				previous := s.committees[version.Header.Epoch]
+				if previous.Document.ProtocolVersion != version.Committee.Document.ProtocolVersion {
 					u.checkActivation(s, previous)
 					u.checkActivation(s, version.Committee)
 					u.countEvent("activation")
@@ -382,7 +383,7 @@ func TestUpgradeOfALeaderHandsOverWithoutATimeout(t *testing.T) {
 	for seed := range uint64(2) {
 		gap, gapAfterKill := measureRestartGap(t, 4*seed+1, time.Second), measureRestartGap(t, 4*seed+1, 0)
 		t.Logf("the longest gap is %s with a handover, and %s without", gap, gapAfterKill)
-		require.Less(t, gap, 200*time.Millisecond)
+		require.Less(t, gap, 150*time.Millisecond)
 		require.Greater(t, gapAfterKill, 250*time.Millisecond)
 	}
 }
