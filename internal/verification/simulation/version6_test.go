@@ -193,15 +193,17 @@ func (u *upgradeRun) submitPledge(s *shard) {
 
 // operateAtRandom upgrades and rolls back hosts in any order. Where the shard's profile permits no restart, they start upgraded.
 func operateAtRandom(u *upgradeRun, s *shard) {
+	areGatewaysLast := u.random.IntN(4) == 0
 	for _, h := range u.listHosts(s) {
-		u.isUpgraded[h] = !s.allowsCrash() || h.isByzantine()
+		u.isUpgraded[h] = !s.allowsCrash() || h.isByzantine() || (areGatewaysLast && (!h.isGateway() || h == s.gateways[0]))
 	}
 	u.RunAfter(drawDuration(u.random, 500*time.Millisecond, u.plan.faultPeriod/2), func() { u.resolveVersion(s) })
 	u.repeatAtRandom(300*time.Millisecond, func() { u.submitPledge(s) })
 	u.repeatAtRandom(drawDuration(u.random, 150*time.Millisecond, time.Second), func() {
 		h := drawElement(u.random, u.listHosts(s)...)
 		mayRollBack := !isActivated(s) && u.random.IntN(8) == 0
-		if s.allowsCrash() && !h.isByzantine() && (!u.isUpgraded[h] || mayRollBack) {
+		isPostponed := areGatewaysLast && h.isGateway() && u.Now() < u.plan.faultPeriod*3/4
+		if s.allowsCrash() && !h.isByzantine() && !isPostponed && (!u.isUpgraded[h] || mayRollBack) {
 			u.replaceRelease(h, !u.isUpgraded[h], drawDuration(u.random, time.Millisecond, time.Second), time.Second)
 		}
 	})
