@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -34,6 +35,7 @@ type Account struct {
 	keys   keyHistory
 	// signingSlots delays signing until a transaction can be sent, because its point ages while it waits.
 	signingSlots *semaphore.Weighted
+	countSlot    *semaphore.Weighted // Is held while the key count is read.
 	unfinished   unfinishedPayments
 
 	signingOnce  sync.Once
@@ -48,7 +50,7 @@ type Account struct {
 func (c *Client) OpenAccount(config AccountConfig) *Account {
 	return &Account{
 		client: c, config: config, signingSlots: semaphore.NewWeighted(maxPendingPayments),
-		tokenSlot: semaphore.NewWeighted(1), tokens: map[protocol.Scope]cachedToken{},
+		countSlot: semaphore.NewWeighted(1), tokenSlot: semaphore.NewWeighted(1), tokens: map[protocol.Scope]cachedToken{},
 		unfinished: unfinishedPayments{byTerms: map[paymentTerms]*paymentProgress{}},
 	}
 }
@@ -72,7 +74,7 @@ func (a *Account) readBalance(ctx context.Context) (*Balance, error) {
 	}
 	balance, err := a.client.GetBalance(ctx, token)
 	if verified, _ := acceptStale(balance, err); verified != nil {
-		a.keys.recordCount(verified.Account.PaymentKeys.Count)
+		a.keys.recordCount(verified.Account.PaymentKeys.Count, time.Now())
 	}
 	return balance, err
 }

@@ -137,10 +137,10 @@ func (n *connection) recordResponse(method, path string, getHeader func(name str
 	}
 }
 
-// fetchPath returns the body of a plain GET. If openStatement is not empty and is the body of a response with status
+// fetchPath returns the body of a plain request. If openStatement is not empty and is the body of a response with status
 // 404, the error is lightclient.ErrEpochOpen.
-func (n *connection) fetchPath(ctx context.Context, path, openStatement string) ([]byte, error) {
-	response, err := n.sendRequest(ctx, httpRequest{method: methodGet, path: path})
+func (n *connection) fetchPath(ctx context.Context, method, path, openStatement string) ([]byte, error) {
+	response, err := n.sendRequest(ctx, httpRequest{method: method, path: path})
 	if err != nil {
 		return nil, err
 	}
@@ -161,9 +161,9 @@ func (n *connection) fetchPath(ctx context.Context, path, openStatement string) 
 		return nil, &RefusalError{Code: api.RefusalCode_REFUSAL_CODE_OVERLOADED, Message: message, RetryAfter: busyRetryDelay}
 	case statusBadRequest:
 		body, _ := io.ReadAll(io.LimitReader(response.body, maxMessageBytes)) // The text is optional.
-		return nil, fmt.Errorf("GET %s: status %d: %q", path, response.statusCode, body)
+		return nil, fmt.Errorf("%s %s: status %d: %q", method, path, response.statusCode, body)
 	}
-	return nil, fmt.Errorf("GET %s: status %d", path, response.statusCode)
+	return nil, fmt.Errorf("%s %s: status %d", method, path, response.statusCode)
 }
 
 // decodeResponse decodes the field data of a response, unless its request failed with err.
@@ -187,14 +187,24 @@ func (n *connection) FetchHeader(ctx context.Context) (*protocol.CertifiedHeader
 }
 
 func (n *connection) FetchChain(ctx context.Context, mode protocol.ChainMode, firstEpoch, lastEpoch uint64) (*protocol.Chain, error) {
-	return decodeResponse[protocol.Chain](n.fetchPath(ctx, protocol.ChainPath(n.network, n.gateway.Shard, mode, firstEpoch, lastEpoch), ""))
+	path := protocol.ChainPath(n.network, n.gateway.Shard, mode, firstEpoch, lastEpoch)
+	return decodeResponse[protocol.Chain](n.fetchPath(ctx, methodGet, path, ""))
 }
 
 func (n *connection) FetchClosingHash(ctx context.Context, shard protocol.ShardID, epoch uint64) (hash protocol.Hash, err error) {
 	if pushed := n.awaitClosingHash(ctx, shard, epoch); pushed != nil {
 		return *pushed, nil
 	}
-	data, err := n.fetchPath(ctx, protocol.ClosingHashPath(n.network, shard, epoch), protocol.FormatOpenEpoch(n.network, shard, epoch))
+	method := methodGet
+	if shard == n.gateway.Shard {
+		if notice := n.fetchNotice(ctx, epoch); notice != nil && notice.ClosingHash != nil {
+			return *notice.ClosingHash, nil
+		} else if n.needsGrant(time.Now()) { // The next epoch change then needs no handshake.
+			method = methodPost
+		}
+	}
+	path := protocol.ClosingHashPath(n.network, shard, epoch)
+	data, err := n.fetchPath(ctx, method, path, protocol.FormatOpenEpoch(n.network, shard, epoch))
 	if err == nil {
 		err = codec.Decode(data, &hash)
 	}

@@ -6,11 +6,13 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -45,7 +47,29 @@ func (n *connection) Do(request *http.Request) (*http.Response, error) {
 		}
 		request.Body = io.NopCloser(bytes.NewReader(body)) // net/http sends any other type in a packet after the headers.
 	}
+	if strings.HasSuffix(request.URL.Path, api.GatewayServiceExchangeProcedure) {
+		request.Body = &envelopeReader{ReadCloser: request.Body}
+	}
 	return n.sendThrough(n.roundTrip, request)
+}
+
+// envelopeReader returns the prefix of each Connect message together with its content, which would otherwise be a second packet.
+type envelopeReader struct {
+	io.ReadCloser
+	remainingCount int // Of the current message.
+}
+
+func (r *envelopeReader) Read(buffer []byte) (count int, err error) {
+	const prefixBytes = 5
+	if r.remainingCount == 0 {
+		if count, err = io.ReadFull(r.ReadCloser, buffer[:prefixBytes]); err != nil {
+			return count, err
+		}
+		r.remainingCount = int(binary.BigEndian.Uint32(buffer[1:]))
+	}
+	contentCount, err := io.ReadFull(r.ReadCloser, buffer[count:min(len(buffer), count+r.remainingCount)])
+	r.remainingCount -= contentCount
+	return count + contentCount, err
 }
 
 func (n *connection) sendThrough(roundTrip func(*http.Request) (*http.Response, error), request *http.Request) (*http.Response, error) {

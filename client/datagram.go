@@ -25,6 +25,9 @@ import (
 // moveTimeout is the time beyond two round trips in which a gateway must confirm a datagram before it replaces a held HTTPS request.
 const moveTimeout = time.Second
 
+// noticeReplyTimeout is the time beyond a round trip after which a witness is asked over HTTPS, long before another one is.
+const noticeReplyTimeout = 200 * time.Millisecond
+
 type dialDatagramFunc = func(ctx context.Context, gateway Gateway, address string) (net.Conn, error)
 
 func dialUDP(ctx context.Context, _ Gateway, address string) (net.Conn, error) {
@@ -262,5 +265,19 @@ func (n *connection) watchByDatagrams(ctx context.Context, watch *stallWatch) *s
 			return nil
 		}
 	}
+	return reply.Notice
+}
+
+// fetchNotice asks by datagram for the end of epoch. It returns nil without a ticket, or without a notice in time.
+func (n *connection) fetchNotice(ctx context.Context, epoch uint64) *single.Notice {
+	if !n.HasTicket(time.Now()) {
+		return nil
+	}
+	request := datagram.Request{Watch: &datagram.Watch{Epoch: epoch}}
+	source, reply, err := n.openExchange(ctx, request, noticeReplyTimeout+n.GetRoundTripTime())
+	if err != nil {
+		return nil
+	}
+	source.Close()
 	return reply.Notice
 }

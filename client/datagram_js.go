@@ -22,6 +22,10 @@ func (*ticketBook) saveChanges() {}
 // HasTicket implements dispatch.Gateway.
 func (*connection) HasTicket(time.Time) bool { return false }
 
+func (*connection) needsGrant(time.Time) bool { return false }
+
+func (*connection) fetchNotice(context.Context, uint64) *single.Notice { return nil }
+
 func (*connection) recordDatagramFailure(time.Time) {}
 
 func (*connection) watchByDatagrams(context.Context, *stallWatch) *single.Notice { return nil }

@@ -327,7 +327,12 @@ func (g *mockGateway) GetAccount(ctx context.Context, request *api.GetAccountReq
 	if err != nil {
 		return nil, err
 	}
-	return &api.GetAccountResponse{AccountView: codec.Encode(cmp.Or(g.getFault().laggingView, view))}, nil
+	response := &api.GetAccountResponse{AccountView: codec.Encode(cmp.Or(g.getFault().laggingView, view))}
+	if request.GetWithTariff() {
+		tariff, _ := g.GetTariff(ctx, nil)
+		response.TariffProof = tariff.GetTariffProof()
+	}
+	return response, nil
 }
 
 func (g *mockGateway) GetStatus(ctx context.Context, _ *api.GetStatusRequest) (*api.GetStatusResponse, error) {

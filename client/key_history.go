@@ -20,6 +20,9 @@ const keyRefreshInterval = 250 * time.Millisecond
 // awaitedRefreshInterval is the least time between the starts of two refreshes, so that concurrent calls share one.
 const awaitedRefreshInterval = 10 * time.Millisecond
 
+// A count from minBusyKeyCount on is read again after busyCountLifetime. Fewer keys take about a second at 2 Mbit/s.
+const minBusyKeyCount, busyCountLifetime = 1 << 14, time.Second
+
 // maxIndexRepairs exceeds the number of an index's files, so only a disk that keeps failing reaches it.
 const maxIndexRepairs = 10
 
@@ -35,6 +38,7 @@ type keyHistory struct {
 	mutex         sync.Mutex
 	count         uint64 // The highest verified key count, if hasCount.
 	hasCount      bool
+	countAt       time.Time
 	generatedKeys map[string]uint64 // The count before each was generated, until its first use.
 
 	index       *keyIndex
@@ -44,10 +48,40 @@ type keyHistory struct {
 	loaded      chan struct{}    // Closed after the first successful refresh.
 }
 
-func (h *keyHistory) recordCount(count uint64) {
+// recordCount records a count that was current at validAt, which is zero if that is unknown.
+func (h *keyHistory) recordCount(count uint64, validAt time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.count, h.hasCount = max(h.count, count), true
+	if h.count, h.hasCount = max(h.count, count), true; validAt.After(h.countAt) {
+		h.countAt = validAt
+	}
+}
+
+// isCountOutdated reports whether other hosts may have made the count stale, and a download of the keys would then take long.
+func (h *keyHistory) isCountOutdated() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.count >= minBusyKeyCount && time.Since(h.countAt).Abs() > busyCountLifetime
+}
+
+// awaitKeyCount reads the key count unless a point from it will probably do. Concurrent calls share the read.
+func (a *Account) awaitKeyCount(ctx context.Context) error {
+	if _, hasCount := a.keys.getCount(); hasCount && !a.keys.isCountOutdated() {
+		return nil
+	}
+	if a.countSlot.Acquire(ctx, 1) != nil {
+		return fmt.Errorf("read the account's key count: %w", context.Cause(ctx))
+	}
+	defer a.countSlot.Release(1)
+	if _, hasCount := a.keys.getCount(); !hasCount {
+		if err := a.readWithToken(func() error { return a.readSigningState(ctx) }); err != nil {
+			return fmt.Errorf("read the account's key count: %w", err)
+		}
+	}
+	if a.keys.isCountOutdated() {
+		return a.RefreshKeyCount(ctx)
+	}
+	return nil
 }
 
 func (h *keyHistory) getCount() (count uint64, hasCount bool) {
@@ -78,10 +112,8 @@ func (a *Account) RefreshKeyCount(ctx context.Context) error {
 func (a *Account) GenerateKey(ctx context.Context) (string, error) {
 	h := &a.keys
 	a.loadSigningState()
-	if _, hasCount := h.getCount(); !hasCount {
-		if err := a.RefreshKeyCount(ctx); err != nil {
-			return "", err
-		}
+	if err := a.awaitKeyCount(ctx); err != nil {
+		return "", err
 	}
 	key := rand.Text()
 	h.mutex.Lock()
@@ -99,7 +131,7 @@ func (a *Account) recordKeyReceipt(receipt *protocol.Receipt) {
 		return
 	}
 	h := &a.keys
-	h.recordCount(receipt.GetKeyNumber())
+	h.recordCount(receipt.GetKeyNumber(), receipt.Time.Time())
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.index != nil {

@@ -84,17 +84,17 @@ func (s *settlement) prepareContent(ctx context.Context) (err error) {
 		return err
 	}
 	s.content.Key = s.account.config.Signer.PublicKey()
+	if s.needsKey() { // Its read also brings the fee.
+		if s.payment.Key, err = s.account.GenerateKey(ctx); err != nil {
+			return err
+		}
+	}
 	if s.payment.MaxFee != nil {
 		s.content.MaxFee = *s.payment.MaxFee
 	} else if s.stored != nil {
 		s.content.MaxFee = s.stored.Fee
 	} else if s.content.MaxFee, err = s.account.client.findDefaultFeeLimit(ctx, s.callStart); err != nil {
 		return err
-	}
-	if s.needsKey() {
-		if s.payment.Key, err = s.account.GenerateKey(ctx); err != nil {
-			return err
-		}
 	}
 	if s.payment.Key != "" {
 		s.content.KeyPoint, s.isGenerated = s.account.keys.takeGeneratedKey(s.payment.Key)

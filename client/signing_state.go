@@ -1,6 +1,13 @@
 package client
 
 import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -40,11 +47,43 @@ func (a *Account) loadSigningState() *SigningState {
 		if store, isSupported := a.client.store.(SigningStore); isSupported {
 			if state := store.LoadSigningState(a.client.network.ID, a.config.Address); state != nil {
 				a.signingState.CompareAndSwap(nil, state)
-				a.keys.recordCount(state.KeyCount)
+				a.keys.recordCount(state.KeyCount, time.Time{})
 			}
 		}
 	})
 	return a.signingState.Load()
+}
+
+// readSigningState reads the key count and the tariff in one request. A certified count of any age gives a true point, so it needs
+// no second operator.
+func (a *Account) readSigningState(ctx context.Context) error {
+	c, address := a.client, a.config.Address
+	token, err := a.IssueToken(ctx, protocol.ScopeBalance)
+	if err != nil {
+		return err
+	}
+	_, err = lightclient.Query(ctx, c.verifier, address.Shard, func(ctx context.Context, source *lightclient.Gateway) (bool, error) {
+		response, err := getService(source).GetAccount(ctx, &api.GetAccountRequest{Token: codec.Encode(token), WithTariff: true})
+		view, viewErr := decodeResponse[protocol.AccountView](response.GetAccountView(), err)
+		proof, proofErr := decodeResponse[protocol.TariffProof](response.GetTariffProof(), err)
+		if err := cmp.Or(viewErr, proofErr); err != nil {
+			return false, err
+		} else if view.Header.Header != proof.Header.Header {
+			return false, fmt.Errorf("%w: the account and the tariff have different headers", protocol.ErrInvalidProof)
+		}
+		account, err := view.Account.Verify(&proof.Header.Header, address)
+		if err == nil {
+			_, err = c.acceptTariff(ctx, source, proof) // It verifies the header.
+		}
+		if account = cmp.Or(account, &protocol.Account{Address: address}); err == nil {
+			err = token.CheckKey(account)
+		}
+		if err == nil {
+			a.keys.recordCount(account.PaymentKeys.Count, proof.Header.Header.Time.Time())
+		}
+		return true, err
+	})
+	return err
 }
 
 // saveSigningState stores what the account's receipt shows. A client that sends batches saves nothing, because it reads only once.

@@ -269,3 +269,27 @@ func TestBatchesSettleOverASlowLossyLink(t *testing.T) {
 		require.Equal(t, map[client.Status]int{client.StatusSettled: transferCount}, recorder.awaitResults(t))
 	})
 }
+
+func TestFirstContactNeedsOneConnectionAndOneRead(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{Fee: 2}, func(t *testing.T, n *mockNetwork) {
+		result, cost := n.newPhone().settlePayment(0)
+		require.EqualValues(t, 2, result.Receipt.Fee)
+		require.Equal(t, []int64{1, 2}, []int64{cost.dialCount, cost.requestCount})
+	})
+}
+
+func TestSecondHostOfABusyAccountPaysWithoutItsKeys(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{RecentKeys: fewRecentKeys}, func(t *testing.T, n *mockNetwork) {
+		const busyKeyCount = 1 << 14
+		n.useKeys(0, busyKeyCount)
+		wallet, host := n.newPhone(), n.openHost()
+		for round := range 2 { // The first round has no count, and the second a stale one.
+			n.shards[0].setFaults(&gatewayFault{lacksKeys: true})
+			requirePayment(t, host, n.newPayment("", 0), client.StatusSettled)
+			wallet.settlePayment(0)
+			n.shards[0].setFaults(nil)
+			n.useKeys(busyKeyCount+round*4*fewRecentKeys, busyKeyCount+(round+1)*4*fewRecentKeys)
+			time.Sleep(2 * time.Second)
+		}
+	})
+}

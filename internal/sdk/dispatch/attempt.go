@@ -57,7 +57,7 @@ func (l *Lane) startAttempt(now time.Time, selected *route, batch []*Transfer) *
 		transfer.lateAt &^= selected.bit
 		transfer.exposureCount++
 	}
-	l.attempts, selected.sentAt, l.nextBatchAt = append(l.attempts, a), now, now.Add(l.profile.batchInterval)
+	l.attempts, selected.sentAt, l.sentAt = append(l.attempts, a), now, now
 	selected.unansweredCount++
 	a.enterStage(now, StageConnecting)
 	l.spaceHedges(now)

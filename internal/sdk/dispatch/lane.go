@@ -9,7 +9,11 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-const maxBatchBytes = 1 << 20
+const (
+	maxBatchBytes = 1 << 20
+	// unloadedLatency is that of a committee at its usual load.
+	unloadedLatency, maxLaneBatchDelay = 125 * time.Millisecond, 50 * time.Millisecond
+)
 
 // Driver performs the I/O of a Lane. No method may block, or call the lane.
 type Driver interface {
@@ -67,8 +71,8 @@ type Lane struct {
 	ready       []*Transfer
 	delayed     []delayedTransfers
 	submissions submissionQueue
-	nextBatchAt time.Time
-	wakeUpCount int // The number of unsent transfers at which Tick has new work.
+	sentAt      time.Time // Of the newest attempt.
+	wakeUpCount int       // The number of unsent transfers at which Tick has new work.
 	deadline    time.Time
 	progress
 	stall stallState
@@ -134,7 +138,11 @@ func (l *Lane) Tick(now time.Time) time.Time {
 	})
 	l.startStandby(now)
 	if l.wakeUpCount = 1; l.countUnsentTransfers() > 0 {
-		if l.wakeUpCount = math.MaxInt; l.isDue(now, pickLatest(l.nextBatchAt, l.stall.postponedUntil)) {
+		switch l.wakeUpCount = math.MaxInt; {
+		case !l.isDue(now, pickLatest(l.sentAt.Add(l.profile.batchInterval), l.stall.postponedUntil)):
+		case len(l.ready) == 0 && l.countUnsentTransfers() < probeSize && !l.isDue(now, l.sentAt.Add(l.computeBatchDelay())):
+			l.wakeUpCount = probeSize
+		default:
 			l.dispatchBatches(now)
 		}
 	}
@@ -143,6 +151,15 @@ func (l *Lane) Tick(now time.Time) time.Time {
 		l.isDue(now, l.archive.Tick(now))
 	}
 	return l.deadline
+}
+
+// computeBatchDelay spaces the small batches of new transfers while the shard has a backlog, beside which the wait is short. Each
+// batch costs the client a certificate's verification, and both sides their packets.
+func (l *Lane) computeBatchDelay() time.Duration {
+	if l.progressAt.IsZero() {
+		return 0
+	}
+	return min((l.latency-unloadedLatency)/2, maxLaneBatchDelay)
 }
 
 // isDue reports whether dueAt has come, and otherwise has Tick called then.

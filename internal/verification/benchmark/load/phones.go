@@ -25,7 +25,7 @@ type phoneGroup struct {
 	link          latency.Dialer
 	fetch         *fetchServer
 	budget        *connectionBudget
-	tickets       ticketSamples
+	tickets       map[int][][]byte      // The samples of each shard.
 	isRepeated    map[keyName]bool      // Several rows have the key, so no phone may generate it.
 	generatedKeys []protocol.PaymentKey // By row; zero until a phone has verified a receipt for a key that it generated.
 
@@ -37,7 +37,7 @@ func newPhoneGroup(environment Environment, rows []workload.Row, processIndex in
 	group := &phoneGroup{
 		network:       environment.selectGateways(environment.Scenario.ListLoadGateways),
 		budget:        newConnectionBudget(httpserver.ComputeConnectionLimit(math.MaxInt32)),
-		tickets:       ticketSamples{byShard: map[protocol.ShardID][][]byte{}},
+		tickets:       map[int][][]byte{},
 		isRepeated:    map[keyName]bool{},
 		generatedKeys: make([]protocol.PaymentKey, len(rows)),
 	}
@@ -107,7 +107,7 @@ func (s *phoneStore) LoadSigningState(protocol.NetworkID, protocol.Address) *cli
 func (*phoneStore) SaveSigningState(protocol.NetworkID, protocol.Address, client.SigningState) {}
 
 // newPhoneStore returns what the phone that sends row has stored: its shard's current stake document, and unless it is a first
-// contact the fee, the key count of the sender's earlier results, and a ticket. It knows other shards only from the genesis.
+// contact the fee, the key count of the sender's earlier results, and tickets. It knows other shards only from the genesis.
 func (g *Generator) newPhoneStore(row *workload.Row) (*phoneStore, error) {
 	homeShard := g.Scenario.Network.GetShard(row.Sender)
 	current, err := g.clients.getCheckpoint(homeShard)
@@ -116,9 +116,12 @@ func (g *Generator) newPhoneStore(row *workload.Row) (*phoneStore, error) {
 	}
 	store := &phoneStore{
 		walletStore:  walletStore{&lightclient.Checkpoint{Network: g.Network.ID, Document: current.Document}},
-		phoneTickets: phoneTickets{samples: &g.phones.tickets, homeShard: protocol.ShardID(homeShard)},
+		phoneTickets: phoneTickets{homeShard: protocol.ShardID(homeShard)},
 	}
-	if store.isReturning = row.PhoneKind != benchmark.PhoneFirstContact; store.isReturning {
+	if row.PhoneKind != benchmark.PhoneFirstContact {
+		if samples := g.phones.tickets[homeShard]; len(samples) > 0 {
+			store.data = samples[rand.N(len(samples))]
+		}
 		store.state = &client.SigningState{Fee: g.Scenario.Network.Fee, FeeEndsAt: current.Document.EndsAt}
 		store.state.KeyCount, _ = g.keyHistories[row.Sender].findPoint(row)
 	}

@@ -8,6 +8,16 @@ import (
 	"github.com/nalora/nalora/internal/verification/benchmark/workload"
 )
 
+func nameClientKind(h *history.History, row *workload.Row) string {
+	switch {
+	case row.IsPhone:
+		return row.PhoneKind.String()
+	case int(row.Sender) < h.Scenario.Network.Firms:
+		return "firm"
+	}
+	return "batched_wallet"
+}
+
 // measureClients returns the latencies by the kind of the sender's client. Forwards are also listed by themselves.
 func measureClients(h *history.History) map[string]Latencies {
 	samplesByKind := map[string]*latencySamples{}
@@ -19,15 +29,7 @@ func measureClients(h *history.History) map[string]Latencies {
 	}
 	for index := range h.Rows {
 		row := &h.Rows[index]
-		switch {
-		case row.IsPhone:
-			addRow(row.PhoneKind.String(), index)
-		case int(row.Sender) < h.Scenario.Network.Firms:
-			addRow("firm", index)
-		default:
-			addRow("batched_wallet", index)
-		}
-		if row.Kind == workload.KindForward {
+		if addRow(nameClientKind(h, row), index); row.Kind == workload.KindForward {
 			addRow(row.Kind.String(), index)
 		}
 	}

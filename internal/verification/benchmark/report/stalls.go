@@ -23,6 +23,8 @@ type Stall struct {
 	// Verified runs from the return until clients had verified the whole backlog.
 	Verified    Number     `json:"backlog_verified_ms"`
 	OtherShards Comparison `json:"other_shards"`
+	// Waiting runs from the return to the result of each transfer that waited for the shard then, by the kind of its client.
+	Waiting map[string]Distribution `json:"waiting_verified_ms"`
 }
 
 func buildStalls(h *history.History) []Stall {
@@ -49,6 +51,7 @@ func buildStall(h *history.History, shard *history.Shard, interval history.Inter
 	if resumePosition < len(shard.Blocks) {
 		stall.Resume = toMillis(shard.Blocks[resumePosition].ObservedMicros - interval.EndMicros)
 	}
+	stall.Waiting = measureWaiting(h, shard.Index, interval.EndMicros)
 	lastCreditMicros := interval.EndMicros
 	for index := range h.SearchRow(interval.EndMicros) {
 		source, destination := h.GetRoute(index)
@@ -71,4 +74,21 @@ func buildStall(h *history.History, shard *history.Shard, interval history.Inter
 	}
 	stall.DrainPerSecond = divide(Number(stall.Backlog), stall.Drain/1000)
 	return stall
+}
+
+func measureWaiting(h *history.History, shard int, returnMicros int64) map[string]Distribution {
+	latenciesByKind := map[string][]Number{}
+	for index := range h.SearchRow(returnMicros) {
+		source, destination := h.GetRoute(index)
+		finalMicros := h.Outcomes[index].FinalMicros
+		if (source == shard || destination == shard) && h.IsValid(index) && (finalMicros == record.Never || finalMicros >= returnMicros) {
+			kind := nameClientKind(h, &h.Rows[index])
+			latenciesByKind[kind] = append(latenciesByKind[kind], computeLatency(returnMicros, finalMicros))
+		}
+	}
+	waiting := map[string]Distribution{}
+	for kind, latencies := range latenciesByKind {
+		waiting[kind] = newDistribution(latencies)
+	}
+	return waiting
 }

@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
 	"github.com/nalora/nalora/internal/verification/benchmark/check"
@@ -90,6 +91,11 @@ func (w summaryWriter) printAgreement(r *Report) {
 	for _, stall := range r.Stalls {
 		w.printLine("stall", "shard %d from %s to %s s: resumed in %s ms, backlog of %d drained at %s per second",
 			stall.Shard, stall.Begin, stall.End, stall.Resume, stall.Backlog, stall.DrainPerSecond)
+		for _, kind := range slices.Sorted(maps.Keys(stall.Waiting)) {
+			waiting := stall.Waiting[kind]
+			w.printLine("", "%d of %s verified after p50 %s ms, p99 %s ms, max %s ms",
+				waiting.Count, kind, waiting.P50, waiting.P99, waiting.Max)
+		}
 	}
 	if turnover := r.Turnover; turnover.ReplacementsRequested > 0 {
 		w.printLine("turnover", "%d of %d replaced, %d stopped; %d handoffs credited under a replaced committee",
