@@ -19,6 +19,9 @@ const (
 	// maxDatagramDeferral is the time after an overload reply in which no gateway gets a handshake. A faulty gateway could otherwise
 	// keep a phone that has no other ticket from the others.
 	maxDatagramDeferral = 1500 * time.Millisecond
+	// fundsTimeout is the time for which a refusal for lack of funds needs every gateway's word. Only one of them may have the
+	// block with a credit that the caller has just verified.
+	fundsTimeout = 6 * time.Second
 )
 
 // Failure is a refusal, or the error that has ended an attempt.
@@ -81,7 +84,7 @@ func (a *Attempt) deferToArchive(now time.Time, transfer *Transfer) {
 	if transfer.deferredBy == 0 && a.lane.findAvailableBits(now)&^(transfer.refusedBy|a.route.bit) != 0 {
 		transfer.deferredBy = a.route.bit
 	} else {
-		transfer.deferredBy, transfer.isArchived = 0, true
+		transfer.refusedBy, transfer.deferredBy, transfer.lateAt, transfer.isArchived = 0, 0, 0, true // That lane has other bits.
 	}
 }
 
@@ -110,6 +113,15 @@ func (a *Attempt) recordRefusal(now time.Time, refusal *Failure) time.Duration {
 // applyRefusal records the refusal in transfer, and decides what follows.
 func (a *Attempt) applyRefusal(now time.Time, transfer *Transfer, refusal *Failure) (isLater, hasEnded bool) {
 	isPermanent := refusal.RetryAfter == 0 && transfer.Debit == nil
+	requiredCount := min(2, len(a.lane.routes))
+	if refusal.Code == api.RefusalCode_REFUSAL_CODE_UNKNOWN_SENDER || refusal.Code == api.RefusalCode_REFUSAL_CODE_CANNOT_PAY_FEE {
+		if transfer.unfundedAt.IsZero() {
+			transfer.unfundedAt = now
+		}
+		if now.Sub(transfer.unfundedAt) < fundsTimeout {
+			requiredCount = len(a.lane.routes)
+		}
+	}
 	if isPermanent {
 		transfer.refusedBy |= a.route.bit
 	} else {
@@ -122,7 +134,7 @@ func (a *Attempt) applyRefusal(now time.Time, transfer *Transfer, refusal *Failu
 	}
 	// After valid_until a deferral does not count, so one gateway cannot delay the result for ever.
 	hasEnded = (transfer.deferredBy == 0 || protocol.NewTimestamp(now) > transfer.Transaction.ValidUntil) &&
-		bits.OnesCount64(transfer.refusedBy) >= min(2, len(a.lane.routes))
+		bits.OnesCount64(transfer.refusedBy) >= requiredCount
 	transfer.deferredBy, transfer.lateAt, transfer.hasWaited = 0, 0, true
 	return true, hasEnded
 }

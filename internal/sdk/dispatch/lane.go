@@ -35,9 +35,10 @@ type Transfer struct {
 	Owner       any   // The driver's.
 	Refusal     error // The Failure.Err of the newest refusal.
 
-	attempt   *Attempt      // The one that owns it, or nil.
-	window    *senderWindow // Nil unless its nonce counts there.
-	notBefore time.Time
+	attempt    *Attempt      // The one that owns it, or nil.
+	window     *senderWindow // Nil unless its nonce counts there.
+	notBefore  time.Time
+	unfundedAt time.Time // Of the first refusal for lack of funds.
 	// Sets of gateways: those that refused it without a retry delay, with one in the current round, and whose attempts timed out.
 	refusedBy, deferredBy, lateAt uint64
 	exposureCount                 int32

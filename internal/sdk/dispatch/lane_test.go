@@ -206,6 +206,43 @@ func TestStallNearTheEndOfAnEpochIsWatchedAtEveryOtherOperator(t *testing.T) {
 	}
 }
 
+func TestLackOfFundsNeedsEveryGatewaysWordUntilItsTimeout(t *testing.T) {
+	unknownSender := &Failure{IsRefusal: true, Code: api.RefusalCode_REFUSAL_CODE_UNKNOWN_SENDER}
+	for _, profile := range []*Profile{&Phone, &Submissions} {
+		for isOneDown, minDuration := range map[bool]time.Duration{false: 0, true: fundsTimeout} {
+			gateways := newGateways(3, 0)
+			f := newFixture(profile, gateways, 0)
+			f.addTransfer()
+			for hasEnded := false; !hasEnded; {
+				if attempt, _ := f.awaitAttempt(); isOneDown && attempt.Gateway == gateways[0] {
+					attempt.HandleFailure(f.now, connectionLost)
+				} else {
+					hasEnded = attempt.HandleRefusal(f.now, 0, unknownSender, false)
+				}
+			}
+			waited := f.now.Sub(f.started[0].startedAt)
+			require.True(t, waited >= minDuration && waited < minDuration+time.Second && len(f.started) >= 3, waited)
+		}
+	}
+}
+
+func TestRefusalBeforeTheArchiveDoesNotCountTwice(t *testing.T) {
+	for seed := range uint64(20) {
+		gateways := newGateways(2, 0)
+		f := newFixture(&Submissions, gateways, seed)
+		f.addTransfer()
+		for range 10 {
+			if attempt, _ := f.awaitAttempt(); attempt.Gateway == gateways[0] {
+				require.False(t, attempt.HandleRefusal(f.now, 0, wrongKey, false))
+			} else if !attempt.ReadsArchive {
+				attempt.HandleRefusal(f.now, 0, skipped, false)
+			} else {
+				attempt.HandleFailure(f.now, connectionLost)
+			}
+		}
+	}
+}
+
 // Whatever the gateways do, each transfer ends at most once, and honest gateways afterwards end all of them.
 func TestEveryTransferEndsExactlyOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {

@@ -24,6 +24,7 @@ type progressState struct {
 	// blockedHeight is the height after the tip when a destroyed block was last detected, or zero.
 	blockedHeight int
 	waits         []*transferWait
+	clientWaits   []*clientWait
 }
 
 // transferWait is a valid transaction that a client has given to an honest gateway of the shard, until it is final.
@@ -56,6 +57,7 @@ func (s *shard) checkLiveness() {
 // checkTransferWaits requires the gateway's response to each transfer within the bound, and then its credit on
 // another shard within the bound again.
 func (s *shard) checkTransferWaits() {
+	s.checkClientWaits()
 	s.progress.waits = slices.DeleteFunc(s.progress.waits, func(wait *transferWait) bool {
 		wait.request.ensureSent()
 		destination := s.shards[wait.submitted.Recipient.Shard]
@@ -141,9 +143,10 @@ func (w *world) findUnconverged() (tag Tag, reason string) {
 	isUnresolved := func(wait *transferWait) bool { return !wait.request.isResolved }
 	runningShards := slices.DeleteFunc(slices.Clone(w.shards), (*shard).isHalted)
 	for _, s := range runningShards {
-		if slices.ContainsFunc(s.progress.waits, isUnresolved) || s.progress.committedAt < w.plan.faultPeriod {
+		if slices.ContainsFunc(s.progress.waits, isUnresolved) || len(s.progress.clientWaits) > 0 ||
+			s.progress.committedAt < w.plan.faultPeriod {
 			return TagLiveness, fmt.Sprintf("shard %d has %d waiting transactions, and its last block is from %s",
-				s.id, len(s.progress.waits), s.progress.committedAt)
+				s.id, len(s.progress.waits)+len(s.progress.clientWaits), s.progress.committedAt)
 		}
 	}
 	needsHaltedShard := func(submitted *submission) bool {

@@ -46,6 +46,9 @@ func (s *shard) startLoad() {
 	if s.customer != nil {
 		s.repeatAtRandom(s.plan.meanBatchGap, s.submitAuthorizationTransactions)
 	}
+	if s.plan.hasClients {
+		s.startClients()
+	}
 	if s.plan.hasBursts() {
 		s.repeatAtRandom(s.plan.faultPeriod/2, s.submitBurst)
 	}

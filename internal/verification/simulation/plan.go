@@ -53,6 +53,7 @@ const (
 type plan struct {
 	hasFirms      bool
 	hasCustomers  bool
+	hasClients    bool
 	seed          uint64
 	faultPeriod   time.Duration
 	epochDuration time.Duration

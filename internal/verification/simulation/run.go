@@ -51,6 +51,8 @@ func RunSeed(seed uint64, behavior byzantine.Name, trace io.Writer) Result {
 		plan.selectBehavior(behavior)
 	} else if seed%reversionRunInterval == reversionRunOffset {
 		plan.selectReversion()
+	} else {
+		plan.hasClients = seed%clientRunInterval == clientRunOffset
 	}
 	plan.hasCustomers = behavior == "" && plan.shards[0].profile != profileReversion && seed%authorizationRunInterval == 3
 	return runPlan(plan, trace)
