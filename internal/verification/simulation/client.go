@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/sdk/dispatch"
 	"github.com/nalora/nalora/protocol"
 )
@@ -15,6 +16,7 @@ const (
 	clientRunInterval, clientRunOffset = 4, 0
 	// failoverTimeout is the longest that the SDK leaves a transfer with a faulty gateway.
 	failoverTimeout = 6 * time.Second
+	stallProofDelay = 4 * time.Second
 )
 
 var (
@@ -32,25 +34,27 @@ var (
 // endpoint is a gateway as a client sees it. One without a host is faulty: it withholds, refuses or resets each request.
 type endpoint struct {
 	host      *host
+	operator  string
 	hasTicket bool
 }
 
-func (*endpoint) GetOperator() string                   { return "" }
+func (e *endpoint) GetOperator() string                 { return e.operator }
 func (*endpoint) GetRoundTripTime() time.Duration       { return 0 }
 func (e *endpoint) HasTicket(time.Time) bool            { return e.hasTicket }
 func (*endpoint) GetHistory(time.Time) dispatch.History { return dispatch.History{} }
 
 // client is a dispatch.Driver: a firm's lane, or that of one phone's payment. The ledger's model stands in for its verification.
 type client struct {
-	shard  *shard
-	lane   *dispatch.Lane
-	tickAt time.Duration
+	shard   *shard
+	lane    *dispatch.Lane
+	tickAt  time.Duration
+	isPhone bool
 }
 
 func (s *shard) newClient(profile *dispatch.Profile) *client {
 	gateways := []dispatch.Gateway{&endpoint{hasTicket: true}}
 	for _, honest := range s.listHonestGateways() {
-		gateways = append(gateways, &endpoint{host: honest, hasTicket: s.random.IntN(2) == 0})
+		gateways = append(gateways, &endpoint{host: honest, operator: honest.name, hasTicket: s.random.IntN(2) == 0})
 	}
 	c := &client{shard: s}
 	c.lane = dispatch.NewLane(c.getTime(), profile, gateways, c, rand.New(rand.NewPCG(s.random.Uint64(), 0)))
@@ -61,11 +65,13 @@ func (s *shard) startClients() {
 	firm := s.newClient(&dispatch.Submissions)
 	s.repeatAtRandom(s.plan.meanBatchGap/2, func() {
 		sender := s.accounts[s.random.IntN(accountCount)]
-		transaction := s.signTransfer(sender, s.drawTransfer(sender, drawElement(s.random, s.shards...)))
-		if s.random.IntN(2) == 0 {
+		transaction := s.drawTransfer(sender, drawElement(s.random, s.shards...)).Sign(sender.key)
+		if sender.lastNonce++; s.random.IntN(2) == 0 {
 			firm.submitTransaction(transaction)
 		} else {
-			s.newClient(drawElement(s.random, &dispatch.Phone, &dispatch.Browser)).submitTransaction(transaction)
+			phone := s.newClient(drawElement(s.random, &dispatch.Phone, &dispatch.Browser))
+			phone.isPhone = true
+			phone.submitTransaction(transaction)
 		}
 	})
 }
@@ -122,7 +128,9 @@ func (c *client) StartAttempt(attempt *dispatch.Attempt) {
 		case fault == len(falseRefusals) && (target == nil || s.isFaultPeriod()), target != nil && target.process == nil:
 			attempt.HandleFailure(now, connectionReset)
 		case target != nil:
+			c.reportStall(attempt)
 			for index, transfer := range attempt.Transfers {
+				s.ledger.recordSubmission(s.Now(), transfer.Transaction)
 				target.process.gateway.addRequest(&request{transaction: transfer.Transaction, onOutcome: func(isResolved bool) {
 					c.deliverEvent(func(now time.Time) { c.handleOutcome(now, attempt, index, isResolved) })
 				}})
@@ -131,6 +139,38 @@ func (c *client) StartAttempt(attempt *dispatch.Attempt) {
 			for index := range attempt.Transfers {
 				c.handleRefusal(now, attempt, index, falseRefusals[fault])
 			}
+		default:
+			c.reportStall(attempt)
+		}
+	})
+}
+
+// reportStall gives a phone's open attempt a stall proof whenever its shard's members would sign one.
+func (c *client) reportStall(attempt *dispatch.Attempt) {
+	s, delay := c.shard, time.Second
+	if !c.isPhone || attempt.IsClosed() {
+		return
+	}
+	if s.Now()-s.progress.committedAt > stallProofDelay && !s.canCertify(s.Now()) {
+		s.countEvent("client stall proof")
+		delay = single.StallReportInterval
+		c.update(func(now time.Time) {
+			if attempt.HandleStall(now, now.Add(protocol.StallProofLifetime)) {
+				attempt.WatchStall(false)
+			}
+		})
+	}
+	s.RunAfter(delay, func() { c.reportStall(attempt) })
+}
+
+// StartWatch implements dispatch.Driver. Only an honest gateway reports the end of the stall.
+func (c *client) StartWatch(gateway dispatch.Gateway) {
+	s := c.shard
+	s.RunAfter(time.Second, func() {
+		if s.Now()-s.progress.committedAt > stallProofDelay {
+			c.StartWatch(gateway)
+		} else if gateway.(*endpoint).host != nil {
+			c.update(func(time.Time) { c.lane.HandleWatchEnd(gateway, true) })
 		}
 	})
 }
@@ -154,6 +194,5 @@ func (c *client) handleRefusal(now time.Time, attempt *dispatch.Attempt, index i
 
 // The rest of dispatch.Driver has no effect on the simulated gateways.
 func (*client) CloseAttempt(*dispatch.Attempt) {}
-func (*client) StartWatch(dispatch.Gateway)    {}
 func (*client) SearchGateways(bool)            {}
 func (*client) IsAwaitingWitnesses() bool      { return false }

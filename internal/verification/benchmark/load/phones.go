@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"sync"
 
 	"github.com/nalora/nalora/client"
@@ -46,9 +47,10 @@ func newPhoneGroup(environment Environment, rows []workload.Row, processIndex in
 	if group.link.Delay = settings.PhoneRoundTrip.Duration / 2; settings.PhoneLoss > 0 {
 		group.link.IsLost = func() bool { return rand.Float64() < settings.PhoneLoss }
 	}
-	// An address has about 28,000 ports, so each further load process of one machine takes a loopback address of its own.
-	if processIndex > 0 {
-		group.link.LoopbackSource = net.IPv4(127, 1, byte(processIndex>>8), byte(processIndex))
+	// An address has about 28,000 ports, so each load process of one machine takes a loopback address of its own. A UDP socket
+	// without one needs a port that is free on every address, and beside 180,000 others the kernel searched 29 ms for it.
+	if processIndex > 0 || runtime.GOOS == "linux" {
+		group.link.LoopbackSource = net.IPv4(127, 1, byte((processIndex+1)>>8), byte(processIndex+1))
 	}
 	for _, row := range rows {
 		if row.IsKeyed && row.IsRepeat() {
