@@ -47,11 +47,12 @@ type Result struct {
 func RunSeed(seed uint64, behavior byzantine.Name, trace io.Writer) Result {
 	plan := drawPlan(seed)
 	plan.hasFirms = behavior == "" && seed%firmRunInterval == 1
-	if behavior != "" {
+	switch {
+	case behavior != "":
 		plan.selectBehavior(behavior)
-	} else if seed%reversionRunInterval == reversionRunOffset {
+	case seed%reversionRunInterval == reversionRunOffset:
 		plan.selectReversion()
-	} else {
+	default:
 		plan.hasClients = seed%clientRunInterval == clientRunOffset
 	}
 	plan.hasCustomers = behavior == "" && plan.shards[0].profile != profileReversion && seed%authorizationRunInterval == 3
