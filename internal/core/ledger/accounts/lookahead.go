@@ -6,16 +6,16 @@ import (
 	"github.com/nalora/nalora/internal/core/ledger/hashtable"
 	"github.com/nalora/nalora/internal/core/ledger/nonceset"
 	"github.com/nalora/nalora/internal/core/ledger/prefetch"
-	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
 )
 
 // PrefetchNonces prefetches what the nonces of at most prefetch.BatchSize transactions read of their senders' unused nonces, which
-// is mostly the two ends of the window. Each loop follows one pointer of all senders, so that their cache misses overlap.
-func (t *Table) PrefetchNonces(transactions []*protocol.Transaction) {
+// is mostly the two ends of the window. parties holds the sender and the recipient of each. Each loop follows one pointer of all
+// senders, so that their cache misses overlap.
+func (t *Table) PrefetchNonces(parties []uint32) {
 	sets := make([]*nonceset.Set, 0, prefetch.BatchSize)
-	for _, transaction := range transactions {
-		if extended := t.GetExtension(*t.getGuess(&transaction.Sender)); extended != nil {
+	for position := 0; position < len(parties); position += 2 {
+		if extended := t.GetExtension(parties[position]); extended != nil {
 			prefetch.Value(extended)
 			sets = append(sets, &extended.UnusedNonces)
 		}
@@ -46,16 +46,30 @@ func (t *Table) PrefetchSlots(addresses []*protocol.Address) {
 	prefetch.Values(slots)
 }
 
-// PrepareLookups prefetches the records that addresses most likely have, and stores their indexes as the guesses of FindAccount.
-func (t *Table) PrepareLookups(addresses []*protocol.Address) {
-	records := make([]*recordstore.Record, 0, 2*prefetch.BatchSize)
-	for _, address := range addresses {
-		index := uint32(recordstore.ListHeadIndex)
-		if address.Shard == t.Shard {
-			index = t.index.guessRecord(t.index.hashKey(&address.KeyHash))
-			records = append(records, t.GetRecord(index))
-		}
-		*t.getGuess(address) = index
+// GuessIndexes sets indexes to those that the records at addresses most likely have, or to ListHeadIndex. It reads no record. Calls can
+// be concurrent, and the results are valid until pages are evicted or a block is rolled back.
+func (t *Table) GuessIndexes(indexes []uint32, addresses []*protocol.Address) {
+	const batchSize = 32
+	var hashes [2][batchSize]uint64
+	selectBatch := func(first int) []*protocol.Address {
+		return addresses[min(first, len(addresses)):min(first+batchSize, len(addresses))]
 	}
-	prefetch.Values(records)
+	prefetch.Values(selectBatch(0))
+	// The slots of one batch and the addresses of the next load while the previous one is searched.
+	for first := 0; first < len(addresses)+batchSize; first += batchSize {
+		next, previous := &hashes[first/batchSize%2], &hashes[(first/batchSize+1)%2]
+		slots := make([]*[4]hashtable.Slot, 0, batchSize)
+		for offset, address := range selectBatch(first) {
+			if next[offset] = t.index.hashKey(&address.KeyHash); address.Shard != t.Shard {
+				next[offset] = 0 // All other shards search one slot, which is in the cache.
+			}
+			set, slotHash := t.index.getPartition(next[offset])
+			slots = append(slots, set.GetFirstSlots(slotHash))
+		}
+		prefetch.Values(slots)
+		prefetch.Values(selectBatch(first + batchSize))
+		for position := first - batchSize; position >= 0 && position < min(first, len(addresses)); position++ {
+			indexes[position] = t.index.guessRecord(previous[position%batchSize])
+		}
+	}
 }

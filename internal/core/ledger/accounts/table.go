@@ -23,7 +23,7 @@ const (
 type Table struct {
 	recordstore.Store
 	index *accountIndex
-	// guesses caches the results of PrepareLookups by the first bits of the address, which spares FindAccount its search.
+	// guesses caches the arguments of SetGuess by the first bits of the address, which spares FindAccount its search.
 	guesses   [1024]uint32
 	order     addressorder.Order
 	tree      *commitment.Tree
@@ -70,8 +70,8 @@ func (t *Table) getGuess(address *protocol.Address) *uint32 {
 	return &t.guesses[int(binary.LittleEndian.Uint16(address.KeyHash[:]))%len(t.guesses)]
 }
 
-// GuessIndex returns the result of the last PrepareLookups for address, or else any record index.
-func (t *Table) GuessIndex(address *protocol.Address) uint32 { return *t.getGuess(address) }
+// SetGuess takes a valid result of GuessIndexes for address.
+func (t *Table) SetGuess(address *protocol.Address, index uint32) { *t.getGuess(address) = index }
 
 // FindAccount returns the record index of the account at address. It can read the checkpoint.
 func (t *Table) FindAccount(address *protocol.Address) (index uint32, isFound bool) {

@@ -96,6 +96,7 @@ func (h *chainHasher) hashWindow() {
 			if h.partitionCount > 1 {
 				prefetch.Value(&h.receipts[h.window[windowIndex]])
 			}
+			prefetch.Value(h.owners[h.window[windowIndex]].record)
 			prefetch.Slice(h.receipts[h.window[windowIndex]].Reference)
 		}
 		for _, windowIndex := range added {

@@ -2,9 +2,9 @@ package execution
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/nalora/nalora/internal/core/ledger/accounts"
-	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
 	"github.com/nalora/nalora/internal/core/ledger/staking"
 	"github.com/nalora/nalora/protocol"
@@ -17,8 +17,9 @@ type Executor struct {
 	recentKeys *recentkeys.Index
 
 	// The remaining fields are memory that each block reuses.
-	receipts receiptLog
-	outbox   outboxLog
+	receipts  receiptLog
+	lookahead lookahead
+	outbox    outboxLog
 	// transactionIDs holds the concatenated IDs of the executed transactions, so that no later pass reads the transactions.
 	transactionIDs []byte
 	effects        []effect // Of the executing transaction.
@@ -60,14 +61,22 @@ func (x *Executor) CheckTransaction(parent *Version, transaction *protocol.Trans
 // PrefetchSenders loads what CheckTransaction reads for a few dozen transactions, and the index slots of their recipients.
 func (x *Executor) PrefetchSenders(transactions []*protocol.Transaction) {
 	x.loadSenders(transactions)
-	senders, recipients := make([]*protocol.Address, 0, 2*prefetch.BatchSize), make([]*protocol.Address, 0, 2*prefetch.BatchSize)
-	for _, transaction := range transactions {
-		senders, recipients = append(senders, &transaction.Sender), append(recipients, &transaction.Recipient)
+	const maxCount = 64
+	for batch := range slices.Chunk(transactions, maxCount) {
+		senders, recipients := make([]*protocol.Address, 0, maxCount), make([]*protocol.Address, 0, maxCount)
+		for _, transaction := range batch {
+			senders, recipients = append(senders, &transaction.Sender), append(recipients, &transaction.Recipient)
+		}
+		indexes, keys := make([]uint32, len(batch), maxCount), make([]recentkeys.Location, len(batch), maxCount)
+		x.accounts.GuessIndexes(indexes, senders)
+		for position, transaction := range batch {
+			x.accounts.SetGuess(&transaction.Sender, indexes[position])
+			keys[position] = x.recentKeys.LocateKey(&transaction.PaymentKey, indexes[position])
+		}
+		x.accounts.PrefetchRecords(indexes)
+		x.recentKeys.PrefetchLocations(keys)
+		x.accounts.PrefetchSlots(recipients)
 	}
-	x.accounts.PrefetchSlots(senders)
-	x.accounts.PrefetchSlots(recipients)
-	x.accounts.PrepareLookups(senders)
-	x.prefetchPaymentKeys(transactions)
 }
 
 func (x *Executor) loadSenders(transactions []*protocol.Transaction) {

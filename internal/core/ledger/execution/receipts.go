@@ -14,6 +14,9 @@ import (
 // segmentLength is the number of receipts that execution appends before they are hashed. They fit the level 2 cache.
 const segmentLength = 1024
 
+// maxHasherCount keeps up with the serial loop. More hashers would each fill fewer lanes, and each of them reads all owners.
+const maxHasherCount = 3
+
 // receiptOwner is the account of a receipt.
 type receiptOwner struct {
 	record *recordstore.Record
@@ -112,7 +115,7 @@ func (l *receiptLog) finishSegment() {
 
 // listHashers returns those that divide this block's accounts.
 func (l *receiptLog) listHashers() []*chainHasher {
-	count := max(1, l.coreCount)
+	count := min(max(1, l.coreCount), maxHasherCount)
 	for len(l.hashers) < count {
 		l.hashers = append(l.hashers, &chainHasher{publishedCount: &l.publishedCount, partition: uint32(len(l.hashers))})
 	}

@@ -130,10 +130,12 @@ func (e *execution) creditSlice(slice *protocol.Slice) {
 	for round := range slices.Chunk(slice.Entries, e.accounts.GetRoundLength()) {
 		e.extendRound(len(round))
 		e.accounts.LoadAccounts(len(round), func(position int) *protocol.Address { return &round[position].Recipient }, nil)
+		hints := e.computeCreditHints(round)
 		for position := range round {
 			if position%prefetch.BatchSize == 0 {
-				e.prefetchCredits(round, position)
+				e.accounts.PrefetchRecords(selectBatch(hints, position, 1))
 			}
+			e.accounts.SetGuess(&round[position].Recipient, hints[position])
 			e.creditTransfer(&round[position]).OutboxIndex = outboxIndex
 			outboxIndex++
 		}

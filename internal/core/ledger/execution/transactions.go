@@ -49,6 +49,7 @@ func (e *execution) executeRound(candidates []*protocol.Transaction, candidateCo
 		if position%prefetch.BatchSize == 0 {
 			e.prefetchTransactions(candidates, position)
 		}
+		e.applyHints(transaction, position)
 		if transaction.Kind == protocol.KindOrder && !hasVerifiedOrders {
 			e.verifyOrders(candidates[position:], &checker)
 			hasVerifiedOrders = true

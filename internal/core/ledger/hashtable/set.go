@@ -43,6 +43,11 @@ func (s *Set) getNextPosition(position int) int {
 // GetFirstSlot returns the slot at which the search for hash starts.
 func (s *Set) GetFirstSlot(hash uint32) *Slot { return &s.slots[s.getFirstPosition(hash)] }
 
+// GetFirstSlots returns the slots in which most searches for hash end. There must be four.
+func (s *Set) GetFirstSlots(hash uint32) *[4]Slot {
+	return (*[4]Slot)(s.slots[min(s.getFirstPosition(hash), len(s.slots)-4):])
+}
+
 // FindSlot returns the first slot with hash, or an empty one. The caller may change the value of the former.
 func (s *Set) FindSlot(hash uint32) *Slot {
 	for position := s.getFirstPosition(hash); ; position = s.getNextPosition(position) {

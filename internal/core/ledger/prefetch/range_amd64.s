@@ -2,18 +2,25 @@
 
 #include "textflag.h"
 
-// func prefetchRange(address unsafe.Pointer, byteCount uintptr)
-TEXT ·prefetchRange(SB), NOSPLIT, $0-16
-	MOVQ address+0(FP), AX
-	MOVQ byteCount+8(FP), BX
-	LEAQ -1(AX)(BX*1), BX
+// func prefetchRanges(addresses unsafe.Pointer, count int, byteCount uintptr)
+TEXT ·prefetchRanges(SB), NOSPLIT, $0-24
+	MOVQ addresses+0(FP), SI
+	MOVQ count+8(FP), CX
+	MOVQ byteCount+16(FP), DX
 
-	// The number of iterations depends only on byteCount, so the branch is predictable. Prefetching into the level 2
-	// cache stalls less than into level 1 (journal/transfer-cost.md).
+nextRange:
+	MOVQ (SI), AX
+	LEAQ -1(AX)(DX*1), BX
+
+	// The number of iterations depends only on byteCount, so the branch is predictable. After a prefetch into the level 2
+	// cache, a busy processor still misses on the load (journal/pipelined-execution.md).
 nextLine:
-	PREFETCHT1 (AX)
+	PREFETCHT0 (AX)
 	ADDQ       $64, AX
 	CMPQ       AX, BX
 	JLS        nextLine
-	PREFETCHT1 (BX)
+	PREFETCHT0 (BX)
+	ADDQ       $8, SI
+	DECQ       CX
+	JNE        nextRange
 	RET

@@ -2,12 +2,16 @@
 
 #include "textflag.h"
 
-// func prefetchRange(address unsafe.Pointer, byteCount uintptr)
-TEXT ·prefetchRange(SB), NOSPLIT, $0-16
-	MOVD address+0(FP), R0
-	MOVD byteCount+8(FP), R1
-	ADD  R0, R1
-	SUB  $1, R1
+// func prefetchRanges(addresses unsafe.Pointer, count int, byteCount uintptr)
+TEXT ·prefetchRanges(SB), NOSPLIT, $0-24
+	MOVD addresses+0(FP), R2
+	MOVD count+8(FP), R3
+	MOVD byteCount+16(FP), R4
+	SUB  $1, R4
+
+nextRange:
+	MOVD.P 8(R2), R0
+	ADD    R4, R0, R1
 
 nextLine:
 	PRFM (R0), PLDL1KEEP
@@ -15,4 +19,6 @@ nextLine:
 	CMP  R1, R0
 	BLS  nextLine
 	PRFM (R1), PLDL1KEEP
+	SUB  $1, R3
+	CBNZ R3, nextRange
 	RET

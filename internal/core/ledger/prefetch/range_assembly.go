@@ -4,7 +4,7 @@ package prefetch
 
 import "unsafe"
 
-// prefetchRange prefetches the 64-byte lines that hold the byteCount bytes from address on.
+// prefetchRanges prefetches the 64-byte lines that hold the byteCount bytes from each of count addresses on. count must be positive.
 //
 //go:noescape
-func prefetchRange(address unsafe.Pointer, byteCount uintptr)
+func prefetchRanges(addresses unsafe.Pointer, count int, byteCount uintptr)

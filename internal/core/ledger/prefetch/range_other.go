@@ -4,4 +4,4 @@ package prefetch
 
 import "unsafe"
 
-func prefetchRange(unsafe.Pointer, uintptr) {}
+func prefetchRanges(unsafe.Pointer, int, uintptr) {}

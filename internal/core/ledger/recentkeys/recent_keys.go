@@ -156,8 +156,8 @@ func (r *Index) EstimateBytes() uint64 {
 	return uint64(len(r.Queue)*r.segmentLength*encodedKeyBytes + (r.set.CountSlots()+r.counts.CountSlots())*slotBytes)
 }
 
-// PrefetchKey prefetches what the other methods read for recent.
-func (r *Index) PrefetchKey(recent *Key) {
+// prefetchKey prefetches what the other methods read for recent.
+func (r *Index) prefetchKey(recent *Key) {
 	r.prefetchSlot(recent)
 	r.prefetchCount(recent)
 }
@@ -166,6 +166,26 @@ func (r *Index) prefetchSlot(recent *Key) { prefetch.Value(r.set.GetFirstSlot(r.
 
 func (r *Index) prefetchCount(recent *Key) {
 	prefetch.Value(r.counts.GetFirstSlot(r.hashAccount(recent.AccountIndex)))
+}
+
+// Location selects the slots that the methods of an Index read for a key.
+type Location struct{ keyHash, accountHash uint32 }
+
+// LocateKey returns the zero Location for the zero key. It has no branch, which a mix of keys and nonces would mispredict. Calls
+// can be concurrent.
+func (r *Index) LocateKey(key *protocol.PaymentKey, accountIndex uint32) Location {
+	words := binary.LittleEndian.Uint64(key[:]) | binary.LittleEndian.Uint64(key[8:])
+	mask := uint32(int64(words|-words) >> 63)
+	return Location{uint32(r.hasher.HashKey((*[16]byte)(key), accountIndex)) & mask, r.hashAccount(accountIndex) & mask}
+}
+
+// PrefetchLocations prefetches the slots of locations.
+func (r *Index) PrefetchLocations(locations []Location) {
+	slots := make([]*hashtable.Slot, 0, 2*prefetch.BatchSize)
+	for _, location := range locations {
+		slots = append(slots, r.set.GetFirstSlot(location.keyHash), r.counts.GetFirstSlot(location.accountHash))
+	}
+	prefetch.Values(slots)
 }
 
 func (r *Index) insertKey(recent *Key, sequence uint32) {
@@ -197,7 +217,7 @@ func (r *Index) deleteKey(recent *Key, sequence uint32) {
 
 // visitKeys calls visitKey for the keys of segments from firstOffset on. The first key of segments must have firstSequence.
 func (r *Index) visitKeys(segments Queue, firstOffset int, visitKey func(recent *Key, sequence uint32)) {
-	r.visitPrefetchedKeys(segments, firstOffset, r.PrefetchKey, visitKey)
+	r.visitPrefetchedKeys(segments, firstOffset, r.prefetchKey, visitKey)
 }
 
 // visitPrefetchedKeys is visitKeys with the prefetch that visitKey needs.
@@ -205,8 +225,8 @@ func (r *Index) visitPrefetchedKeys(segments Queue, firstOffset int, prefetchKey
 	for index := firstOffset / r.segmentLength; index < len(segments); index++ {
 		keys, segmentOffset := segments[index].keys, index*r.segmentLength
 		for position := max(0, firstOffset-segmentOffset); position < len(keys); position++ {
-			if position+2*prefetch.BatchSize < len(keys) {
-				prefetchKey(&keys[position+2*prefetch.BatchSize])
+			if position+4*prefetch.BatchSize < len(keys) {
+				prefetchKey(&keys[position+4*prefetch.BatchSize])
 			}
 			visitKey(&keys[position], r.firstSequence+uint32(segmentOffset+position))
 		}

@@ -261,8 +261,12 @@ func (s *Store) WriteAccount(index uint32, account *protocol.Account, linkHash p
 
 // PrefetchRecords prefetches the records at indexes.
 func (s *Store) PrefetchRecords(indexes []uint32) {
-	for _, index := range indexes {
-		prefetch.Value(s.GetRecord(index))
+	var records [2 * prefetch.BatchSize]*Record
+	for batch := range slices.Chunk(indexes, len(records)) {
+		for position, index := range batch {
+			records[position] = s.GetRecord(index)
+		}
+		prefetch.Values(records[:len(batch)])
 	}
 }
 

@@ -130,8 +130,8 @@ func (v *verifier) findKeySlot(firstKey int, key scalar) *uint16 {
 
 // FillHints overwrites the Hint of each item, which must not be nil. It requires IsSupported, and is safe for concurrent use.
 func FillHints(items []Item) {
-	v := verifiers.Get().(*verifier)
-	defer verifiers.Put(v)
+	v := takeVerifier()
+	defer releaseVerifier(v)
 	visitChunks(items, maxPippengerItems, func(_ int, chunk []Item) {
 		v.decodePoints(len(chunk)+v.setPoints(chunk), func(int, *affinePoint) {})
 		for index, item := range chunk {

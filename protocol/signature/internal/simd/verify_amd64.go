@@ -6,6 +6,7 @@ import (
 	cryptorand "crypto/rand"
 	"hash/maphash"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -64,11 +65,36 @@ type verifier struct {
 	additions          additionSchedule
 }
 
-var verifiers = sync.Pool{New: func() any {
+// maxIdleVerifiers allows for calls that were preempted.
+var maxIdleVerifiers = runtime.GOMAXPROCS(0) + 2
+
+// idleVerifiers is a stack. A sync.Pool would keep one verifier per processor, and drop them between the collections of a busy node.
+var idleVerifiers struct {
+	sync.Mutex
+	stack []*verifier
+}
+
+func takeVerifier() *verifier {
+	idleVerifiers.Lock()
+	if last := len(idleVerifiers.stack) - 1; last >= 0 {
+		defer idleVerifiers.Unlock()
+		taken := idleVerifiers.stack[last]
+		idleVerifiers.stack = slices.Delete(idleVerifiers.stack, last, last+1)
+		return taken
+	}
+	idleVerifiers.Unlock()
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // Documented never to fail.
 	return newVerifier(rand.NewChaCha8(seed))
-}}
+}
+
+func releaseVerifier(v *verifier) {
+	idleVerifiers.Lock()
+	defer idleVerifiers.Unlock()
+	if len(idleVerifiers.stack) < maxIdleVerifiers {
+		idleVerifiers.stack = append(idleVerifiers.stack, v)
+	}
+}
 
 func newVerifier(source rand.Source) *verifier {
 	return &verifier{workspace: new(workspace), random: rand.New(source), keySeed: maphash.MakeSeed()}
@@ -77,8 +103,8 @@ func newVerifier(source rand.Source) *verifier {
 // FindInvalid returns the ascending indexes of the invalid items. It requires IsSupported, and is safe for
 // concurrent use.
 func FindInvalid(items []Item) (invalidIndexes []int) {
-	v := verifiers.Get().(*verifier)
-	defer verifiers.Put(v)
+	v := takeVerifier()
+	defer releaseVerifier(v)
 	var suspectIndexes []int
 	visitChunks(items, maxPippengerItems, func(offset int, chunk []Item) {
 		if len(chunk) <= maxRetriedItems || v.remainingSkipCount > 0 || !v.checkSum(chunk) {
