@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/sdk/dispatch"
 	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/lightclient"
@@ -191,15 +192,28 @@ func (n *connection) FetchChain(ctx context.Context, mode protocol.ChainMode, fi
 	return decodeResponse[protocol.Chain](n.fetchPath(ctx, methodGet, path, ""))
 }
 
+// epochState is a gateway's reply to a datagram about one epoch of its shard. Any field can be missing.
+type epochState struct {
+	closingHash *protocol.Hash
+	isOpen      bool
+	resumption  *single.Resumption
+	tariff      *protocol.TariffProof
+}
+
 func (n *connection) FetchClosingHash(ctx context.Context, shard protocol.ShardID, epoch uint64) (hash protocol.Hash, err error) {
 	if pushed := n.awaitClosingHash(ctx, shard, epoch); pushed != nil {
 		return *pushed, nil
 	}
 	method := methodGet
 	if shard == n.gateway.Shard {
-		if notice := n.fetchNotice(ctx, epoch); notice != nil && notice.ClosingHash != nil {
-			return *notice.ClosingHash, nil
-		} else if n.needsGrant(time.Now()) { // The next epoch change then needs no handshake.
+		switch state, err := n.queryEpoch(ctx, epoch, false); {
+		case err != nil:
+			return hash, err
+		case state.closingHash != nil:
+			return *state.closingHash, nil
+		case state.isOpen:
+			return hash, lightclient.ErrEpochOpen
+		case n.needsGrant(time.Now()): // The next epoch change then needs no handshake.
 			method = methodPost
 		}
 	}

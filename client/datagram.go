@@ -25,8 +25,8 @@ import (
 // moveTimeout is the time beyond two round trips in which a gateway must confirm a datagram before it replaces a held HTTPS request.
 const moveTimeout = time.Second
 
-// noticeReplyTimeout is the time beyond a round trip after which a witness is asked over HTTPS, long before another one is.
-const noticeReplyTimeout = 200 * time.Millisecond
+// queryTimeout is the time beyond two round trips after which a query is repeated over HTTPS.
+const queryTimeout = 500 * time.Millisecond
 
 type dialDatagramFunc = func(ctx context.Context, gateway Gateway, address string) (net.Conn, error)
 
@@ -260,24 +260,44 @@ func (n *connection) watchByDatagrams(ctx context.Context, watch *stallWatch) *s
 	}
 	defer source.Close()
 	watch.poll.Store(new(func() { source.update(source.exchange.Poll) }))
-	for reply.Stage != datagram.StageFinal {
-		if reply, err = source.readReply(); err != nil {
-			return nil
-		}
+	if reply, err = source.readFinalReply(reply); err != nil {
+		return nil
 	}
 	return reply.Notice
 }
 
-// fetchNotice asks by datagram for the end of epoch. It returns nil without a ticket, or without a notice in time.
-func (n *connection) fetchNotice(ctx context.Context, epoch uint64) *single.Notice {
+// queryEpoch asks by datagram about epoch. It returns no state without a ticket or a timely reply, and the caller then uses HTTPS.
+// The only error is the gateway's refusal.
+func (n *connection) queryEpoch(ctx context.Context, epoch uint64, withTariff bool) (state epochState, _ error) {
 	if !n.HasTicket(time.Now()) {
-		return nil
+		return state, nil
 	}
-	request := datagram.Request{Watch: &datagram.Watch{Epoch: epoch}}
-	source, reply, err := n.openExchange(ctx, request, noticeReplyTimeout+n.GetRoundTripTime())
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout+2*n.GetRoundTripTime())
+	defer cancel()
+	source, reply, err := n.openExchange(ctx, datagram.Request{Watch: &datagram.Watch{Epoch: epoch, WithTariff: withTariff}}, 0)
+	if err == nil {
+		defer source.Close()
+		reply, err = source.readFinalReply(reply)
+	}
 	if err != nil {
-		return nil
+		return state, nil
 	}
-	source.Close()
-	return reply.Notice
+	for message, err := source.ReadMessage(); err == nil; message, err = source.ReadMessage() {
+		if message.Refusal != nil {
+			return state, convertRefusal(message.Refusal)
+		}
+		state.tariff, state.resumption = message.Tariff, cmp.Or(state.resumption, message.Resumption)
+	}
+	if reply.Notice != nil {
+		state.closingHash, state.isOpen = reply.Notice.ClosingHash, reply.IsEpochOpen
+	}
+	return state, nil
+}
+
+// readFinalReply returns reply if that ends the exchange of a watch, or else the one that does.
+func (s *datagramSource) readFinalReply(reply *datagram.Reply) (_ *datagram.Reply, err error) {
+	for err == nil && reply.Stage != datagram.StageFinal {
+		reply, err = s.readReply()
+	}
+	return reply, err
 }

@@ -24,7 +24,9 @@ func (*connection) HasTicket(time.Time) bool { return false }
 
 func (*connection) needsGrant(time.Time) bool { return false }
 
-func (*connection) fetchNotice(context.Context, uint64) *single.Notice { return nil }
+func (*connection) queryEpoch(context.Context, uint64, bool) (epochState, error) {
+	return epochState{}, nil
+}
 
 func (*connection) recordDatagramFailure(time.Time) {}
 

@@ -42,8 +42,9 @@ func (c *Client) getEpochTariff(ctx context.Context, shard protocol.ShardID) (*e
 		(!c.mayHavePassed(shard, checkpoint.Document.EndsAt) || time.Since(cached.readAt) < overdueTariffLifetime) {
 		return cached, nil
 	}
+	epoch := checkpoint.Document.Epoch
 	select {
-	case call := <-c.tariffCalls.DoChan(strconv.Itoa(int(shard)), func() (any, error) { return c.fetchTariff(shard) }):
+	case call := <-c.tariffCalls.DoChan(strconv.Itoa(int(shard)), func() (any, error) { return c.fetchTariff(shard, epoch) }):
 		if tariff, _ := call.Val.(*epochTariff); call.Err == nil {
 			return tariff, nil
 		}
@@ -59,8 +60,14 @@ func (c *Client) mayHavePassed(shard protocol.ShardID, blockTime protocol.Timest
 	return max(c.estimateBlockTime(shard), protocol.NewTimestamp(time.Now()), protocol.NewTimestamp(c.estimateGatewayTime())) >= blockTime
 }
 
-func (c *Client) fetchTariff(shard protocol.ShardID) (*epochTariff, error) {
+func (c *Client) fetchTariff(shard protocol.ShardID, epoch uint64) (*epochTariff, error) {
 	fetchFrom := func(ctx context.Context, source *lightclient.Gateway) (*epochTariff, error) {
+		opened, _ := source.Provider.(*connection)
+		if state, err := opened.queryEpoch(ctx, epoch, true); err != nil {
+			return nil, err
+		} else if c.recordChain(source, state.resumption); state.tariff != nil {
+			return c.acceptTariff(ctx, source, state.tariff)
+		}
 		response, err := getService(source).GetTariff(ctx, &api.GetTariffRequest{})
 		if err != nil {
 			return nil, convertError(err)

@@ -105,13 +105,18 @@ func (r *Request) Code(c *codec.Codec) {
 	}
 }
 
-// Watch asks a witness for a Notice at the end of the stall at Height of Epoch. With the Height 0 it asks for the end of a recent Epoch.
-type Watch struct{ Epoch, Height uint64 }
+// Watch asks a witness for a Notice at the end of the stall at Height of Epoch. With the Height 0 it asks for one at once.
+type Watch struct {
+	Epoch, Height uint64
+	// WithTariff asks for a last message with the tariff, after a single.Resumption if Epoch has closed recently.
+	WithTariff bool
+}
 
 // Code implements codec.Value.
 func (w *Watch) Code(c *codec.Codec) {
 	c.Varint(&w.Epoch)
 	c.Varint(&w.Height)
+	c.Bool(&w.WithTariff)
 }
 
 // Notice is the reply to a Watch.
@@ -144,6 +149,8 @@ type Reply struct {
 	Time         protocol.Timestamp
 	Messages     [][]byte // Encodings of single.Message.
 	Notice       *Notice
+	// IsEpochOpen accompanies a Notice, and states that the watched epoch is the current one of the gateway's shard.
+	IsEpochOpen bool
 }
 
 // Code implements codec.Value.
@@ -159,4 +166,5 @@ func (r *Reply) Code(c *codec.Codec) {
 	r.Time.Code(c)
 	codec.List(c, &r.Messages, maxReplyMessages, func(message *[]byte, c *codec.Codec) { c.Bytes(message, MaxReplyBytes) })
 	codec.Optional(c, &r.Notice, (*Notice).Code)
+	c.Bool(&r.IsEpochOpen)
 }

@@ -284,6 +284,21 @@ func TestResultAfterAStallAndAnEpochChangeCausesNoConnection(t *testing.T) {
 	require.Equal(t, previousCount, <-settled)
 }
 
+func TestEpochChangeCostsAReturningWalletNoConnection(t *testing.T) {
+	t.Parallel()
+	const epochDuration = 5 * time.Second
+	c := startClusterWithEpochs(t, 2*testTimeout, 4, epochDuration, func(*cluster) {})
+	c.startNodes(c.gateways...)
+	w := c.newWallet(c.gateways...)
+	// The witnesses of one change grant their tickets. On a busy machine, a later payment can still hedge over HTTPS.
+	for dialCount, exchangeCount := w.settle(2); dialCount > 0 || exchangeCount < 1+2+1; dialCount, exchangeCount = w.settle(2) {
+		require.False(t, t.Failed())
+		status, err := connectAPI(c.gateways[0]).GetStatus(c.ctx, &api.GetStatusRequest{})
+		require.NoError(t, err)
+		time.Sleep(time.Until(time.UnixMicro(status.GetEpochEndsAtUs())) + 3500*time.Millisecond)
+	}
+}
+
 func (c *cluster) hasWaitingDatagrams(node *devnet.Node) bool {
 	request, _ := http.NewRequestWithContext(c.ctx, http.MethodGet, node.AdminURL()+"/metrics", nil) // The URL is valid.
 	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)

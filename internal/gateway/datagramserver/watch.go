@@ -4,9 +4,11 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/api/datagram"
+	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 const (
@@ -41,15 +43,26 @@ func (e *exchange) startWatch(watch *datagram.Watch) error {
 
 func (e *exchange) isNoticeDue() bool {
 	view := e.server.config.Follower.GetView()
-	return view.Tip.Header.Height > e.watch.Height && (view.Version.Committee.Document.Epoch > e.watch.Epoch || !isEpochOverdue(view))
+	return e.watch.Height == 0 ||
+		view.Tip.Header.Height > e.watch.Height && (view.Version.Committee.Document.Epoch > e.watch.Epoch || !isEpochOverdue(view))
 }
 
 // sendNotice ends the watch. It requires the mutex. The gateway's own backlog estimates that of the client's gateway.
 func (e *exchange) sendNotice() {
 	delay := minNoticeDelay + time.Duration(e.server.backlogCount.Load())*exchangeCost/time.Duration(e.server.config.CoreCount)
 	notice := &datagram.Notice{DelayMillis: uint64(delay.Milliseconds())}
-	_, notice.ClosingHash = e.server.config.Shard.FindEpochEnd(e.watch.Epoch)
-	e.sendReply(datagram.Reply{Stage: datagram.StageFinal, Notice: notice})
+	view, reply := e.server.config.Follower.GetView(), datagram.Reply{Stage: datagram.StageFinal, Notice: notice}
+	var chain []byte
+	chain, notice.ClosingHash = e.server.config.Shard.FindEpochEnd(e.watch.Epoch)
+	reply.IsEpochOpen = chain == nil && view.Version.Committee.Document.Epoch == e.watch.Epoch
+	if e.watch.WithTariff {
+		if chain != nil {
+			reply.Messages = append(reply.Messages, codec.Encode(&single.Message{Resumption: &single.Resumption{Chain: chain}}))
+		}
+		tariff, _ := view.Version.ProveTariff(view.Tip) // Without it the client uses HTTPS.
+		reply.Messages = append(reply.Messages, codec.Encode(&single.Message{Tariff: tariff}))
+	}
+	e.sendReply(reply)
 	e.finish()
 }
 
