@@ -27,6 +27,8 @@ func NewNodeCommand() *cobra.Command {
 	})
 	command.Flags().BoolVar(&options.Restored, "restored", false,
 		"declare that the signer directory came from a backup, so its vote log may lack votes")
+	command.Flags().BoolVar(&options.IsOffsiteGatewayLost, "offsite-gateway-lost", false,
+		"let a stopped shard continue without the off-site gateway; after a restore of snapshots this can revert settled payments")
 	command.Flags().StringVar(&orderPath, "restart-order", "", "take part in the restart ceremony of this approved order `file`")
 	command.Flags().StringVar(&options.AbandonedDirectory, "abandoned-branch", "",
 		"after a fork, give up the branch in this data `directory`, and credit again what other shards have paid into it")

@@ -108,6 +108,7 @@ func newProposeGatewaysCommand() *cobra.Command {
 	flags.Bool("first", false, "the network has no published list")
 	addKeyListFlag(command, "union-key", &nextUnion.Keys, "a public `key` of the union that approves later lists (repeatable)")
 	flags.Uint64Var(&nextUnion.Threshold, "union-threshold", 0, "the number of approvals that later lists need")
+	checkSites := addSiteFlags(command, &networkFile)
 	command.MarkFlagsOneRequired("previous", "first")
 	command.MarkFlagsMutuallyExclusive("previous", "first")
 	command.MarkFlagsRequiredTogether("union-key", "union-threshold")
@@ -137,7 +138,7 @@ func newProposeGatewaysCommand() *cobra.Command {
 			list.Current.Decision.NextUnion = &nextUnion
 		}
 		union, err := list.VerifyProposal(network.Genesis, network.ID)
-		if err := cmp.Or(err, checkWitnessCount(network)); err != nil {
+		if err := cmp.Or(err, checkWitnessCount(network), checkSites(network)); err != nil {
 			return err
 		}
 		return saveGatewayList(command, arguments[0], list, union)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"regexp"
+	"slices"
 
 	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/internal/storage/atomicfile"
@@ -42,6 +43,7 @@ type Node struct {
 	Path    string           `toml:"-"` // Of the file that Load read, which a running node watches.
 	Version int              `toml:"version"`
 	Name    string           `toml:"name,omitempty"` // Identifies a validator in the status of other nodes. The default is Advertise.
+	Site    string           `toml:"site,omitempty"` // The region or data centre that one disaster can destroy.
 	Shard   protocol.ShardID `toml:"shard"`
 	Genesis string           `toml:"genesis"` // Path of the genesis file.
 	// Path of the shard's allocations; read while the data directory is empty.
@@ -59,6 +61,10 @@ type Node struct {
 	DiskBudgetMiB int `toml:"disk_budget_mib,omitempty"`
 	// Followers are the node keys that may read this node's feed and send it batches.
 	Followers []protocol.PublicKey `toml:"followers,omitempty,multiline"`
+	// OffsiteGateways are the Followers of a validator that stand outside the shard's site.
+	OffsiteGateways []protocol.PublicKey `toml:"offsite_gateways,omitempty,multiline"`
+	// OffsiteWaitMillis bounds the wait of a block's slices until such a gateway has synced it. The default is offsite.DefaultMaxWait.
+	OffsiteWaitMillis *uint32 `toml:"offsite_wait_ms,omitempty"`
 	// Seeds are the nodes from which this node first learns committees and addresses.
 	Seeds []Peer `toml:"seeds,omitempty"`
 	// Upstreams are the gateways that this gateway follows. Without any it follows validators.
@@ -140,6 +146,10 @@ func (n *Node) Validate() error {
 	isBudgetSufficient := n.DiskBudgetMiB >= MinDiskBudgetMiB || (n.DiskBudgetMiB > 0 && n.Testing.ArchiveSegmentMillis > 0)
 	checkKey(n.DiskBudgetMiB == 0 || (isBudgetSufficient && n.DiskBudgetMiB <= MaxDiskBudgetMiB), "disk_budget_mib",
 		"is %d, expected 0 or %d to %d", n.DiskBudgetMiB, MinDiskBudgetMiB, MaxDiskBudgetMiB)
+	checkKey(n.Site == "" || NamePattern.MatchString(n.Site), "site", "%q does not match %s", n.Site, NamePattern)
+	for _, key := range n.OffsiteGateways {
+		checkKey(slices.Contains(n.Followers, key), "offsite_gateways", "%s is not in followers", key)
+	}
 	checkPeers("seeds", n.Seeds)
 	checkPeers("upstreams", n.Upstreams)
 	if n.Testing.InjectLatency || n.Testing.Region != "" {

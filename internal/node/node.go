@@ -21,6 +21,7 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/config/genesis"
@@ -97,6 +98,12 @@ func newNode(settings *config.Node) *Node {
 		Logger: slog.New(logHandler).With("shard", settings.Shard),
 	}
 	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	if settings.Site != "" {
+		n.Logger = n.Logger.With("site", settings.Site)
+		promauto.With(metrics).NewGauge(prometheus.GaugeOpts{
+			Name: "nalora_site_info", Help: "1, with the node's site as a label.", ConstLabels: prometheus.Labels{"site": settings.Site},
+		}).Set(1)
+	}
 	n.Loop = eventloop.New(n.Logger, n.Metrics)
 	n.ComputeWorkers = configureRuntime()
 	n.Compute = n.Loop.NewWorkerPool(n.ComputeWorkers)

@@ -91,7 +91,7 @@ func (e *Engine) addProbeReply(now time.Time, memberIndex int, message *Message)
 		return
 	}
 	e.epoch.members[memberIndex].hasReplied = true
-	e.hasGatewayResponse = e.hasGatewayResponse || reply.HasGatewayResponse
+	e.hasGatewayResponse = e.hasGatewayResponse || (reply.HasGatewayResponse && !e.config.HasOffsiteGateway)
 	instanceID, earlierIDs := message.Sender.Instance.ID, e.recovery.earlierInstanceIDs
 	probe.replyViews[memberIndex], probe.instanceIDs[memberIndex] = min(message.Sender.View, reply.SignedView+1), instanceID
 	probe.isCounted[memberIndex] = reply.IsLogComplete || (earlierIDs != nil && earlierIDs[memberIndex] == instanceID)

@@ -74,11 +74,12 @@ func (e *Engine) pollGateways() (isDone bool) {
 }
 
 // confirmCopyByMembers ends the wait of a copied log for silent witnesses unless the logs that do not count form a quorum by
-// themselves. Every quorum of responders then has a member that was not rolled back with them.
+// themselves. Every quorum of responders then has a member that was not rolled back with them. Nor was an off-site gateway.
 func (e *Engine) confirmCopyByMembers(now time.Time) {
 	epoch, responders := e.epoch, e.recovery.probe.responders
 	uncountedStake := epoch.sumStake(func(index int) bool { return responders[index] == responderIncomplete })
-	if e.config.IsCopied && !epoch.isCopyConfirmed && e.recovery.isWitnessed && !protocol.IsQuorum(uncountedStake, epoch.totalStake) {
+	if e.config.IsCopied && !epoch.isCopyConfirmed && e.recovery.isWitnessed &&
+		(!protocol.IsQuorum(uncountedStake, epoch.totalStake) || (e.config.HasOffsiteGateway && e.config.HaveGatewaysResponded())) {
 		epoch.isCopyConfirmed = true
 		e.scheduleTick(now, now.Add(time.Millisecond))
 	}

@@ -46,6 +46,8 @@ type Config struct {
 	SignerDirectory string
 	// CreditedPath optionally names the store.Log in the data directory that keeps the newest credited header of each other shard.
 	CreditedPath string
+	// OffsiteGateways, unless empty, are the only followers that count for GetGatewayResponse.
+	OffsiteGateways []peer.ID
 	// ListSources returns the nodes that this one syncs from.
 	ListSources func() []peer.ID
 	// ObserveHeader receives each verified header above the tip while the node is asking, and a peer that is ahead.

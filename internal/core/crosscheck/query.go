@@ -51,7 +51,17 @@ func (c *Checker) QueryWitnesses() (isComplete bool) {
 // GetGatewayResponse reports whether this node has any follower, and whether one has responded to QueryWitnesses.
 func (c *Checker) GetGatewayResponse() (isListed, hasResponded bool) {
 	followers := c.config.Directory.ListFollowers()
+	if len(c.config.OffsiteGateways) > 0 {
+		followers = c.config.OffsiteGateways
+	}
 	return len(followers) > 0, slices.ContainsFunc(followers, func(id peer.ID) bool { return slices.Contains(c.query.responders, id) })
+}
+
+// HaveGatewaysResponded is the result of QueryWitnesses without the other shards.
+func (c *Checker) HaveGatewaysResponded() bool {
+	return !c.hasAbsentTier(c.tickedAt) && !slices.ContainsFunc(c.config.Directory.ListFollowers(), func(id peer.ID) bool {
+		return !slices.Contains(c.query.responders, id) && !c.isBehindUpstreams(id)
+	})
 }
 
 // listAwaitedPeers returns the recipients of the next attempt.

@@ -22,6 +22,8 @@ var (
 		"Start a validator or gateway that stores them. The shard does not continue without them.")
 	CodeVoteLogsLost = defineCode("vote_logs_lost", SeverityStall, "the reachable complete vote logs hold less than 1/3 of the stake",
 		"Start the members whose signer directory is intact. If none will return, follow 'The restart ceremony' in the recovery guide.")
+	CodeOffsiteGatewayBehind = defineCode("offsite_gateway_behind", SeverityWarning, "the off-site gateway lacks recent final blocks",
+		"Start that gateway, or check its CPU, disk and link. Until it has caught up, the shard does not survive the loss of its site.")
 	CodeRestartPending = defineCode("restart_pending", SeverityWarning, "the restart order has not taken effect",
 		"Read the details in 'nalora validator status', and see 'The restart ceremony' in the recovery guide.")
 )

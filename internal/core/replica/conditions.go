@@ -21,6 +21,9 @@ func (r *Replica) ListConditions(now time.Time) (conditions []health.Condition) 
 		return r.checker.ListConditions()
 	}
 	engine := r.engine.GetStatus()
+	if engine.IsMember {
+		conditions = r.offsite.ListConditions(now)
+	}
 	if r.ejection.isEjected {
 		conditions = append(conditions, health.CodeEjected.GetDefinition())
 	}
@@ -53,8 +56,7 @@ func (r *Replica) ListConditions(now time.Time) (conditions []health.Condition) 
 		conditions = append(conditions, health.CodeVoteLogsLost.GetDefinition())
 	}
 	if engine.AwaitsGateway {
-		conditions = append(conditions, health.CodeRecovering.NewCondition(
-			"the shard was stopped, and continues once a gateway in followers has responded, because that may hold later blocks"))
+		conditions = append(conditions, r.describeGatewayWait())
 	} else if engine.Phase != consensus.PhaseRecovered {
 		conditions = append(conditions, health.CodeRecovering.NewCondition("it is in the phase %q at view %d, is_vote_log_complete is %t",
 			engine.Phase, engine.View, engine.IsLogComplete))

@@ -12,7 +12,7 @@ import (
 // CheckRedundancy returns an error if the failure of one of gateways leaves a shard without a gateway, or clients without
 // a source and witnessCount other operators. Gateways that all have loopback addresses are a test network on one machine, and pass.
 func CheckRedundancy(gateways protocol.Gateways, witnessCount int) error {
-	if !slices.ContainsFunc(gateways, func(gateway protocol.Gateway) bool { return !isLoopback(gateway.URL) }) {
+	if IsOnOneMachine(gateways) {
 		return nil
 	}
 	shardCounts, operatorCounts := map[protocol.ShardID]int{}, map[string]int{}
@@ -36,6 +36,11 @@ func CheckRedundancy(gateways protocol.Gateways, witnessCount int) error {
 		}
 	}
 	return nil
+}
+
+// IsOnOneMachine reports whether all gateways have loopback addresses.
+func IsOnOneMachine(gateways protocol.Gateways) bool {
+	return !slices.ContainsFunc(gateways, func(gateway protocol.Gateway) bool { return !isLoopback(gateway.URL) })
 }
 
 func isLoopback(gatewayURL string) bool {

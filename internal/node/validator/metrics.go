@@ -34,6 +34,12 @@ var statusMetrics = []statusMetric{
 	newGauge("pool_transactions", "Transactions in unconsumed batches.", func(s *replica.Status) float64 {
 		return float64(s.PoolTransactions)
 	}),
+	newGauge("offsite_lag_seconds", "Age of the oldest final block that no off-site gateway has synced.", func(s *replica.Status) float64 {
+		return s.OffsiteLagSeconds
+	}),
+	newGauge("offsite_is_bypassed", "1 if slices leave before an off-site gateway has their block.", func(s *replica.Status) float64 {
+		return node.ConvertBool(s.IsOffsiteBypassed)
+	}),
 	newGauge("vote_write_seconds", "Moving average of the time to make a vote durable.", func(s *replica.Status) float64 {
 		return s.VoteWriteSeconds
 	}),

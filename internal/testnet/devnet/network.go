@@ -19,6 +19,8 @@ const (
 	// PortsPerNode is the number of consecutive ports of a node: peer links, admin and API.
 	PortsPerNode = 3
 	loopbackHost = "127.0.0.1"
+	// offsiteSlot is the index of the gateway that stands at another site, in a shard that has so many. It follows validators.
+	offsiteSlot = 2
 )
 
 // Role is the purpose of a node.
@@ -50,6 +52,9 @@ type Node struct {
 	// Config is set by Network.Place, with absolute paths. The caller may edit it before Network.Write.
 	Config *config.Node
 }
+
+// IsOffsite reports whether n is the off-site gateway of its shard. Injected latency still places it in the region of its shard.
+func (n *Node) IsOffsite() bool { return n.Role == RoleGateway && n.Slot == offsiteSlot }
 
 // ConfigPath returns the path of the configuration file.
 func (n *Node) ConfigPath() string { return filepath.Join(n.Directory, provision.ConfigFileName) }
@@ -223,6 +228,7 @@ func (n *Network) Place(getPlacement func(*Node) (Placement, error)) error {
 			NodeKey:   node.Keys.Node.PublicKey(),
 			Config:    node.Config,
 			IsGateway: node.Role == RoleGateway,
+			IsOffsite: node.IsOffsite(),
 			IsSeed:    node.Role == RoleValidator,
 		})
 	}
@@ -241,6 +247,9 @@ func (n *Network) buildConfig(node *Node, placement Placement) (*config.Node, er
 	configfile.ResolvePaths(n.GenesisPath(), &settings.Genesis, &settings.Allocations)
 	configfile.ResolvePaths(node.ConfigPath(), &settings.DataDirectory, &settings.SignerDirectory)
 	settings.Name, settings.AdminListen = node.Name, formatAddress(loopbackHost, 1)
+	if settings.Site = fmt.Sprintf("site-%d", node.Shard); node.IsOffsite() {
+		settings.Site += "-standby"
+	}
 	if node.Role == RoleGateway {
 		settings.APIListen = config.DeriveListenAddress(formatAddress(placement.Host, 2))
 		settings.Gateway.Network = n.ClientConfigPath()

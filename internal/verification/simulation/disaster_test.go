@@ -27,7 +27,11 @@ func startQuietWorld(t *testing.T, seed uint64, epochDuration time.Duration) *sh
 
 func startQuietShards(t *testing.T, seed uint64, epochDuration time.Duration, shardCount int) *shard {
 	t.Helper()
-	p := drawPlan(seed)
+	return startQuietPlan(t, drawPlan(seed), epochDuration, shardCount)
+}
+
+func startQuietPlan(t *testing.T, p *plan, epochDuration time.Duration, shardCount int) *shard {
+	t.Helper()
 	p.faultPeriod, p.epochDuration, p.meanBatchGap, p.maxClockSkew = disasterPeriod, epochDuration, 100*time.Millisecond, 0
 	p.shards = slices.Repeat([]shardPlan{{
 		profile: profileByzantine, stakes: []uint64{25, 25, 25, 25}, behaviors: make([]byzantine.Name, 4),

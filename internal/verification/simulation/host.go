@@ -26,19 +26,21 @@ const (
 
 // host is one machine. It outlives its processes.
 type host struct {
-	shard           *shard
-	index           int // In world.hosts.
-	name            string
-	id              peer.ID
-	nodeKey         *protocol.PrivateKey
-	consensusKey    *protocol.PrivateKey   // Nil for a gateway.
-	steppedKeys     []*protocol.PrivateKey // consensusKey and its successors.
-	startCount      uint64
-	restartOrder    *ceremony.Order
-	abandonedBranch *chain.Chain
-	clockOffset     time.Duration
-	behavior        byzantine.Name
-	mayLoseDisk     bool
+	shard        *shard
+	index        int // In world.hosts.
+	name         string
+	id           peer.ID
+	nodeKey      *protocol.PrivateKey
+	consensusKey *protocol.PrivateKey   // Nil for a gateway.
+	steppedKeys  []*protocol.PrivateKey // consensusKey and its successors.
+	startCount   uint64
+	restartOrder *ceremony.Order
+	// isOffsiteGatewayLost is the operator's flag for the next start.
+	isOffsiteGatewayLost bool
+	abandonedBranch      *chain.Chain
+	clockOffset          time.Duration
+	behavior             byzantine.Name
+	mayLoseDisk          bool
 
 	disk    disk
 	process *process // Nil while the host is down.
@@ -198,6 +200,10 @@ func (p *process) openReplica() (*replica.Replica, error) {
 	for _, follower := range s.gateways {
 		followers = append(followers, follower.id)
 	}
+	var offsiteGateways []peer.ID
+	if s.plan.offsiteWait > 0 && !h.isGateway() {
+		offsiteGateways = followers[:1]
+	}
 	var upstreams []discovery.Contact
 	if first := s.gateways[0]; h == s.secondTier {
 		upstreams = []discovery.Contact{{NodeKey: first.id, Address: first.getAddress()}}
@@ -240,6 +246,7 @@ func (p *process) openReplica() (*replica.Replica, error) {
 		Network:          p, Compute: p, Random: random, Logger: logger,
 		MaxCatchUpBytes: s.plan.maxCatchUpBytes, Instances: p, RestartOrder: h.restartOrder, AbandonedBranch: h.abandonedBranch,
 		MinEarlyTransactions: s.plan.getMinEarlyTransactions(),
+		OffsiteGateways: offsiteGateways, OffsiteWait: s.plan.offsiteWait, IsOffsiteGatewayLost: h.isOffsiteGatewayLost,
 	})
 }
 

@@ -9,21 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/testnet/knownissue"
 )
-
-// A gateway without the later blocks responds, and the one that holds them is silent.
-func TestKnownIssueRollbackWithSlowWitnesses(t *testing.T) {
-	const witnessOutage = 4 * time.Second
-	s := startQuietWorld(t, 3, 24*time.Hour)
-	s.rollBackAfter(1500 * time.Millisecond)
-	s.startEmptyGateway()
-	s.cutOffHost(s.gateways[0], witnessOutage)
-	s.injectIsolation(witnessOutage)
-	s.RunFor(3 * witnessOutage)
-	assert.NotContains(knownissue.ExpectFailure(t), s.validators[0].listConditionCodes(), health.CodeFork)
-}
 
 func TestKnownIssueClonedValidatorSignsTwice(t *testing.T) {
 	s := startQuietWorld(t, 6, 24*time.Hour)

@@ -68,6 +68,8 @@ type plan struct {
 	// hasClosingSnapshots means that profileReversion takes its snapshots between a closing block's notarization and finalization.
 	hasClosingSnapshots bool
 	upgrade             upgradeDriver // Nil unless the run activates a protocol version.
+	// offsiteWait, unless zero, makes the first gateway of each shard off-site, and is replica.Config.OffsiteWait.
+	offsiteWait time.Duration
 }
 
 type shardPlan struct {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nalora/nalora/internal/core/offsite"
 	"github.com/nalora/nalora/internal/verification/byzantine"
 )
 
@@ -46,6 +47,9 @@ type Result struct {
 // Unless behavior is empty, the first shard suffers only that one of ListBehaviors.
 func RunSeed(seed uint64, behavior byzantine.Name, trace io.Writer) Result {
 	plan := drawPlan(seed)
+	if seed%3 != 0 {
+		plan.offsiteWait = offsite.DefaultMaxWait
+	}
 	plan.hasFirms = behavior == "" && seed%firmRunInterval == 1
 	switch {
 	case behavior != "":

@@ -87,7 +87,7 @@ func (g *generator) addNode(node *InventoryNode, owner *protocol.Address, isGate
 	if err != nil {
 		return nil, nil, err
 	}
-	settings.Name, settings.AdminListen = node.Name, cmp.Or(node.AdminListen, settings.AdminListen)
+	settings.Name, settings.Site, settings.AdminListen = node.Name, node.Site, cmp.Or(node.AdminListen, settings.AdminListen)
 	g.names = append(g.names, node.Name)
 	g.endpoints = append(g.endpoints, Endpoint{NodeKey: identity.NodeKey, Config: settings, IsGateway: isGateway, IsSeed: !isGateway})
 	return identity, settings, nil
@@ -144,7 +144,7 @@ func (g *generator) buildGenesis(allocations []*allocationSpool) (*protocol.Gene
 	return result, result.Validate()
 }
 
-// addGateways also writes the client configuration.
+// addGateways also writes the client configuration and the sites.
 func (g *generator) addGateways() error {
 	hasGateway := map[protocol.ShardID]bool{}
 	for _, gateway := range g.inventory.Gateways {
@@ -164,7 +164,12 @@ func (g *generator) addGateways() error {
 	if err := gatewaylist.CheckRedundancy(g.gateways, countWitnesses(g.gateways)); err != nil {
 		return err
 	}
-	return configfile.EncodeFile(filepath.Join(g.directory, ClientConfigFileName), NewClientConfig(g.gateways))
+	sites, err := g.assignSites()
+	if err != nil {
+		return err
+	}
+	return errors.Join(configfile.EncodeFile(filepath.Join(g.directory, SitesFileName), sites),
+		configfile.EncodeFile(filepath.Join(g.directory, ClientConfigFileName), NewClientConfig(g.gateways)))
 }
 
 func (g *generator) writeFiles(result *protocol.Genesis, allocations []*allocationSpool) error {

@@ -32,6 +32,9 @@ type Inventory struct {
 		Accounts  []protocol.Address   `toml:"accounts"` // One per shard, in order; their count is the number of shards.
 		CanFreeze bool                 `toml:"can_freeze"`
 	} `toml:"union"`
+	// DeclinesOffsiteGateways accepts a shard that does not survive the loss of its site.
+	DeclinesOffsiteGateways bool `toml:"decline_offsite_gateways"`
+
 	Validators []InventoryValidator `toml:"validator"`
 	Gateways   []InventoryGateway   `toml:"gateway"`
 }
@@ -40,6 +43,7 @@ type Inventory struct {
 // a node whose keys Generate creates.
 type InventoryNode struct {
 	Name        string            `toml:"name"`
+	Site        string            `toml:"site"`
 	Identity    string            `toml:"identity"`
 	Shard       *protocol.ShardID `toml:"shard"`
 	Address     string            `toml:"address"`

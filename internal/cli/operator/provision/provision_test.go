@@ -43,9 +43,9 @@ func newCeremony(t *testing.T) *ceremony {
 		}
 		_, err = provision.InitializeNode(filepath.Join(c.directory, name), settings, owner)
 		require.NoError(t, err)
-		c.inventory += entry + fmt.Sprintf("name = '%s'\nidentity = '%[1]s/identity.toml'\n", name)
+		c.inventory += entry + fmt.Sprintf("name = '%s'\nsite = 'north'\nidentity = '%[1]s/identity.toml'\n", name)
 	}
-	c.inventory += "[[gateway]]\nname = 'spare'\nshard = 0\naddress = 'spare.example:7400'\n" +
+	c.inventory += "[[gateway]]\nname = 'spare'\nsite = 'south'\nshard = 0\naddress = 'spare.example:7400'\n" +
 		"url = 'http://spare.example:8080'\noperator = 'union'\n"
 	return c
 }
@@ -92,6 +92,25 @@ func TestCeremonyIsReproducibleAndHoldsNoKeys(t *testing.T) {
 	require.Equal(t, ":8080", c.loadNode(t, "public", "").APIListen)
 }
 
+func TestEachShardNeedsAnOffsiteGatewayUnlessDeclined(t *testing.T) {
+	c := newCeremony(t)
+	_, err := c.generate(t, "output")
+	require.NoError(t, err)
+	validator := c.loadNode(t, "alpha", "")
+	require.Equal(t, "north", validator.Site)
+	require.Equal(t, validator.Followers[1:], validator.OffsiteGateways)
+	sites, err := provision.LoadSites(filepath.Join(c.directory, "output", provision.SitesFileName))
+	require.NoError(t, err)
+	network, err := client.LoadNetwork(filepath.Join(c.directory, "output", provision.ClientConfigFileName))
+	require.NoError(t, err)
+	require.NoError(t, sites.CheckGateways(network.Gateways))
+	require.ErrorContains(t, sites.CheckGateways(network.Gateways[:1]), "would not survive")
+
+	c.inventory = "decline_offsite_gateways = true\n" + strings.ReplaceAll(c.inventory, "'south'", "'north'")
+	_, err = c.generate(t, "declined")
+	require.NoError(t, err)
+}
+
 func TestVerifyNodeDetectsSubstitutions(t *testing.T) {
 	c := newCeremony(t)
 	c.inventory = strings.Replace(c.inventory, "identity = 'beta/identity.toml'",
@@ -121,6 +140,9 @@ func TestInvalidInputCreatesNothing(t *testing.T) {
 		{"beta/identity.toml", "public/identity.toml", "", "other kind of node"},
 		{"name = 'beta'", "name = '../beta'", "", "validator[1]: name"},
 		{"name = 'beta'", "name = 'beta'\nadmin_listen = 'x'", "", `key "admin_listen"`},
+		{"site = 'south'", "site = 'north'", "", `would not survive the loss of the site "north"`},
+		{"site = 'south'", "", "", "decline_offsite_gateways"},
+		{"site = 'south'", "site = 'a b'", "", `key "site"`},
 		{"stake = 11", "", "", `positive "stake"`},
 		{"threshold = 1", "threshold = 2", "", "threshold 2"},
 		{"operator = 'union'", "operator = 'other'", "", "add an operator"},

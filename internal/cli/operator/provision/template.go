@@ -42,7 +42,8 @@ func (t *Template) InitializeNode(directory string, settings *config.Node, owner
 	}
 	settings.Seeds, _ = t.settings.LoadSeeds() // Another user's signer directory is unreadable, which leaves the configured seeds.
 	if owner != nil {
-		settings.Followers = t.settings.Followers
+		settings.Followers, settings.OffsiteGateways = t.settings.Followers, t.settings.OffsiteGateways
+		settings.OffsiteWaitMillis = t.settings.OffsiteWaitMillis
 	} else {
 		settings.Upstreams = t.settings.Upstreams
 	}

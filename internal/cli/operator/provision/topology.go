@@ -13,6 +13,7 @@ type Endpoint struct {
 	NodeKey   protocol.PublicKey
 	Config    *config.Node // With Shard and Advertise set.
 	IsGateway bool
+	IsOffsite bool // Of a gateway: whether it stands outside the site of its shard.
 	IsSeed    bool // Of a validator: whether it runs from the start, so that others can list it as a seed.
 }
 
@@ -20,19 +21,44 @@ func (e *Endpoint) getPeer() config.Peer {
 	return config.Peer{NodeKey: e.NodeKey, Address: e.Config.Advertise}
 }
 
-// LinkEndpoints sets the seeds, followers and upstreams in the Config of each endpoint.
+// selectDirectGateways returns, by index of endpoints, whether it follows validators. A shard's first off-site gateway does.
+func selectDirectGateways(endpoints []Endpoint) []bool {
+	isDirect, counts := make([]bool, len(endpoints)), map[protocol.ShardID]int{}
+	for _, isFirstPass := range []bool{true, false} {
+		for index, endpoint := range endpoints {
+			count := counts[endpoint.Config.Shard]
+			if endpoint.IsGateway && !isDirect[index] && count < directGatewayCount && (!isFirstPass || (endpoint.IsOffsite && count == 0)) {
+				isDirect[index], counts[endpoint.Config.Shard] = true, count+1
+			}
+		}
+	}
+	return isDirect
+}
+
+// LinkEndpoints sets the seeds, followers, off-site gateways and upstreams in the Config of each endpoint.
 func LinkEndpoints(endpoints []Endpoint) {
-	directGateways := map[protocol.ShardID][]config.Peer{}
-	isDirect := make([]bool, len(endpoints))
+	directGateways, offsiteGateways := map[protocol.ShardID][]config.Peer{}, map[protocol.ShardID][]protocol.PublicKey{}
+	isDirect := selectDirectGateways(endpoints)
 	var lastShard protocol.ShardID
 	for index, endpoint := range endpoints {
 		shard := endpoint.Config.Shard
-		isDirect[index] = endpoint.IsGateway && len(directGateways[shard]) < directGatewayCount
 		if isDirect[index] {
 			directGateways[shard] = append(directGateways[shard], endpoint.getPeer())
+			if endpoint.IsOffsite {
+				offsiteGateways[shard] = append(offsiteGateways[shard], endpoint.NodeKey)
+			}
 		}
 		lastShard = max(lastShard, shard)
 	}
+	for _, endpoint := range endpoints {
+		if !endpoint.IsGateway {
+			endpoint.Config.OffsiteGateways = offsiteGateways[endpoint.Config.Shard]
+		}
+	}
+	linkPeers(endpoints, isDirect, directGateways, lastShard)
+}
+
+func linkPeers(endpoints []Endpoint, isDirect []bool, directGateways map[protocol.ShardID][]config.Peer, lastShard protocol.ShardID) {
 	for index, endpoint := range endpoints {
 		settings := endpoint.Config
 		for otherIndex, other := range endpoints {

@@ -9,6 +9,7 @@ import (
 type Reader interface {
 	Tip() *protocol.CertifiedHeader
 	GetCommitted() *ledger.Version
+	GetView() *View
 
 	ReadBlock(height uint64) (*protocol.Block, error)
 	ReadRun(firstHeight uint64, targetBytes int) (*Run, error)
@@ -27,6 +28,7 @@ type Reader interface {
 	ProveDocuments(epochs []uint64, treeSize uint64) (protocol.Proof, error)
 
 	BuildSlice(destination protocol.ShardID, peerEpoch, firstIndex uint64, maxEntries int) (*protocol.Slice, error)
+	BuildSliceAt(current *View, destination protocol.ShardID, peerEpoch, firstIndex uint64, maxEntries int) (*protocol.Slice, error)
 	ProveOutboxPrefix(destination protocol.ShardID, peerEpoch, index uint64) (*protocol.Slice, protocol.Frontier, error)
 
 	GetInventory() *Inventory

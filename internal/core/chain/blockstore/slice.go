@@ -12,7 +12,13 @@ import (
 // BuildSlice returns up to maxEntries entries for destination from firstIndex on, under a header of
 // peerEpoch: its closing header if that epoch has closed, and otherwise the tip.
 func (s *Store) BuildSlice(destination protocol.ShardID, peerEpoch, firstIndex uint64, maxEntries int) (*protocol.Slice, error) {
-	current := s.view.Load()
+	return s.BuildSliceAt(s.view.Load(), destination, peerEpoch, firstIndex, maxEntries)
+}
+
+// BuildSliceAt is BuildSlice as of a recent result of GetView.
+func (s *Store) BuildSliceAt(
+	current *View, destination protocol.ShardID, peerEpoch, firstIndex uint64, maxEntries int,
+) (*protocol.Slice, error) {
 	slice, err := s.buildEmptySlice(current, destination, peerEpoch)
 	if err != nil {
 		return nil, err
