@@ -17,3 +17,25 @@ A snapshot is stored as the responses that a peer would send, so the restore use
 leave a saturated shard with hours to replay. Its marker waits until the archive has its block, or a restored chain would have a hole below its snapshot.
 
 The header hashes below a snapshot are read backwards from the segments' headers. That needs no further object, works for segments of earlier versions, and selects the branch. It costs three requests per segment, 32 segments at a time.
+
+## Blocks that another shard has, and no disk
+
+The plan was an off-site gateway that syncs each block, and a ceremony from its tip. Reading the relay showed that this fails under cross-shard load. A slice leaves with every block, at the same time as the feed. So after the loss another
+shard often holds a certified header above the gateway's tip. The validators then report `blocks_missing`, and rightly never continue.
+
+| Option | Verdict |
+| --- | --- |
+| Rebuild the lost debits from the other shards' slices | An entry has neither the nonce nor the payment key, so a payer's retry would pay twice. The payer's funds may have come from a lost transfer. |
+| Send the feed before the slices | A block is larger than its slice, and takes another path. It only makes the failure rarer. |
+| Hold every result until the block is off-site | It would close the window, but every payment would depend on one gateway and pay for its distance. |
+| Hold only slices, without a bound | One faulty gateway would stop a shard's outgoing credits. |
+| Hold only slices, for at most 500 ms, and not at all while the gateway is late | Chosen. The bound is `offsite_wait_ms`. |
+
+Reports go only to the validators that serve slices, and at most every 10 ms, since a packet costs the fleet's machines 0.13 ms. The closing header of an epoch also travels with the directory, which does not wait. That leaves one window a day.
+
+## Waiting after a restart
+
+A member used to pass on that some gateway had responded. For the off-site gateway each validator needs its own response, so that neither one faulty member nor one operator's `--offsite-gateway-lost` ends the wait of the shard.
+Copied vote logs used to wait for every other shard. With an off-site gateway they wait only for the gateways.
+
+The sites are in a file of their own. Released wallets refuse an unknown field in the list and in the network file.

@@ -60,4 +60,4 @@ Take two runs, in which gateway G is reachable, and gateway H and the other shar
 
 Every file, birth time, clock and message of the validators and G is the same in both, so they act alike for as long as H is silent. In run 1 a quorum and a gateway are online, so a client's transfer must be certified within 3 s, and H never returns.
 Run 2 then certifies it too, on top of S, which is a fork. A rule can give up run 1, or use state that cannot be rolled back, such as a hardware counter. `--restored` is the operator's way to supply that state.
-A backup from version 3 gives the same pair with the upgrade as run 1, and copies of half the stake with a move. `TestKnownIssueRollbackWithSlowWitnesses` is run 2, with an empty G.
+A backup from version 3 gives the same pair with the upgrade as run 1, and copies of half the stake with a move. Version 5 [gives up run 1](../lost-region.md) if H is the off-site gateway: `TestRollbackWaitsForASlowOffsiteGateway` is run 2, with an empty G.
