@@ -25,7 +25,7 @@ shard often holds a certified header above the gateway's tip. The validators the
 
 | Option | Verdict |
 | --- | --- |
-| Rebuild the lost debits from the other shards' slices | An entry has neither the nonce nor the payment key, so a payer's retry would pay twice. The payer's funds may have come from a lost transfer. |
+| Rebuild the lost debits from the other shards' slices | An entry lacks the payment key, so the retry of a keyed payment would pay twice. The payer's funds may have come from a lost transfer. |
 | Send the feed before the slices | A block is larger than its slice, and takes another path. It only makes the failure rarer. |
 | Hold every result until the block is off-site | It would close the window, but every payment would depend on one gateway and pay for its distance. |
 | Hold only slices, without a bound | One faulty gateway would stop a shard's outgoing credits. |
