@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"regexp"
-	"slices"
 
 	"github.com/nalora/nalora/internal/config/configfile"
 	"github.com/nalora/nalora/internal/storage/atomicfile"
@@ -147,9 +146,6 @@ func (n *Node) Validate() error {
 	checkKey(n.DiskBudgetMiB == 0 || (isBudgetSufficient && n.DiskBudgetMiB <= MaxDiskBudgetMiB), "disk_budget_mib",
 		"is %d, expected 0 or %d to %d", n.DiskBudgetMiB, MinDiskBudgetMiB, MaxDiskBudgetMiB)
 	checkKey(n.Site == "" || NamePattern.MatchString(n.Site), "site", "%q does not match %s", n.Site, NamePattern)
-	for _, key := range n.OffsiteGateways {
-		checkKey(slices.Contains(n.Followers, key), "offsite_gateways", "%s is not in followers", key)
-	}
 	checkPeers("seeds", n.Seeds)
 	checkPeers("upstreams", n.Upstreams)
 	if n.Testing.InjectLatency || n.Testing.Region != "" {

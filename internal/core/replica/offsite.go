@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/health"
@@ -30,12 +31,15 @@ func (r *Replica) openOffsiteTracker(now time.Time) func(time.Time, bool) (*ledg
 	}
 }
 
-// listAwaitedGateways returns the gateways of which a stopped shard needs one, or nil if any follower suffices.
+// listAwaitedGateways returns the gateways of which a stopped shard needs one, or none if any follower suffices. One that is no
+// follower cannot respond, and the tracker reports it.
 func (r *Replica) listAwaitedGateways() []peer.ID {
 	if r.config.IsOffsiteGatewayLost {
 		return nil
 	}
-	return r.config.OffsiteGateways
+	return slices.DeleteFunc(slices.Clone(r.config.OffsiteGateways), func(id peer.ID) bool {
+		return !slices.Contains(r.config.Directory.Followers, id)
+	})
 }
 
 func (r *Replica) describeGatewayWait() health.Condition {
