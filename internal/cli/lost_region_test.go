@@ -94,7 +94,8 @@ func TestLostRegionDrill(t *testing.T) {
 
 func startRegionDrill(t *testing.T) *regionDrill {
 	t.Helper()
-	d := &regionDrill{terminal: newTerminal(t), supervisor: &devnet.Supervisor{OnCrash: func(_ *devnet.Process, err error) { t.Error(err) }}}
+	d := &regionDrill{terminal: newTerminal(t)}
+	d.supervisor = &devnet.Supervisor{OnCrash: func(_ *devnet.Process, err error) { t.Error(err) }}
 	spec, err := devnet.NewLocalSpec(devnet.LocalOptions{
 		ShardCount: 2, ValidatorsPerShard: 4, GatewaysPerShard: 3, Fee: drillFee, EpochDuration: 24 * time.Hour,
 	})
@@ -306,7 +307,9 @@ func (d *regionDrill) holdCeremony(isArchiveAhead bool) {
 		positions := map[string]bool{}
 		for _, node := range d.validators {
 			status := d.readStatus(node)
-			isStalled := slices.ContainsFunc(status.Conditions, func(found health.Condition) bool { return found.Code == health.CodeVoteLogsLost })
+			isStalled := slices.ContainsFunc(status.Conditions, func(found health.Condition) bool {
+				return found.Code == health.CodeVoteLogsLost
+			})
 			if !isStalled || len(status.AbsentNodes) > 0 || (len(status.AbsentArchives) > 0 && !isArchiveAhead) {
 				return false
 			}
@@ -331,7 +334,8 @@ func (d *regionDrill) holdCeremony(isArchiveAhead bool) {
 
 // waitUntilBalanced returns the number of payments on route, once the payee has received exactly what the payer has paid.
 func (d *regionDrill) waitUntilBalanced(connection *client.Client, route drillRoute) (paidCount uint64) {
-	payer, payee, initial := d.openAccount(connection, route.payerIndex), d.openAccount(connection, route.payeeIndex), d.network.Spec.WalletBalance
+	payer, payee := d.openAccount(connection, route.payerIndex), d.openAccount(connection, route.payeeIndex)
+	initial := d.network.Spec.WalletBalance
 	d.waitUntil(fmt.Sprintf("the balances of route %v agree", route), func() bool {
 		received, payeeErr := payee.GetBalance(d.t.Context())
 		remaining, payerErr := payer.GetBalance(d.t.Context())

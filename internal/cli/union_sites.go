@@ -15,7 +15,8 @@ import (
 
 // addSiteFlags returns a check that each shard of a network has an off-site gateway.
 func addSiteFlags(command *cobra.Command, networkFile *networkFlags) func(*client.Network) error {
-	sitesPath := command.Flags().String("sites", "", "the `file` with the site of each shard and gateway (default: sites.toml beside --network)")
+	sitesPath := command.Flags().String("sites", "",
+		"the `file` with the site of each shard and gateway (default: sites.toml beside --network)")
 	isDeclined := command.Flags().Bool("decline-offsite-gateways", false, "accept a shard that does not survive the loss of its site")
 	return func(network *client.Network) error {
 		path := cmp.Or(*sitesPath, filepath.Join(filepath.Dir(networkFile.networkPath), provision.SitesFileName))

@@ -21,7 +21,8 @@ func (c *component) newOffsiteReporter() *offsite.Reporter {
 		Chain: c.data.chain, Network: c.process.Network, Executor: c.process.Loop,
 		IsValidator: func(id peer.ID) bool {
 			shard, isMember := c.directory.FindShard(id)
-			return (isMember && shard == c.process.Config.Shard) || slices.Contains(c.data.chain.GetCommitted().Registry.ListCandidates(), id)
+			return (isMember && shard == c.process.Config.Shard) ||
+				slices.Contains(c.data.chain.GetCommitted().Registry.ListCandidates(), id)
 		},
 		ObserveDelay: func(delay time.Duration) { delays.Observe(delay.Seconds()) },
 	})

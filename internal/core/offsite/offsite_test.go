@@ -29,7 +29,8 @@ func newFixture(t *testing.T) *fixture {
 	for range 4 {
 		reference.AppendTransactions()
 	}
-	f := &fixture{t: t, validator: chaintest.NewNode(t, reference, chain.Config{}), gateway: chaintest.NewNode(t, reference, chain.Config{})}
+	f := &fixture{t: t, validator: chaintest.NewNode(t, reference, chain.Config{})}
+	f.gateway = chaintest.NewNode(t, reference, chain.Config{})
 	f.tracker = NewTracker(f.validator.Now, TrackerConfig{
 		Chain: f.validator.Chain, Network: f.mailbox.NewNetwork(validatorID), Gateways: []peer.ID{gatewayID}, MaxWait: DefaultMaxWait,
 	})

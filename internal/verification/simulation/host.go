@@ -246,7 +246,7 @@ func (p *process) openReplica() (*replica.Replica, error) {
 		Network:          p, Compute: p, Random: random, Logger: logger,
 		MaxCatchUpBytes: s.plan.maxCatchUpBytes, Instances: p, RestartOrder: h.restartOrder, AbandonedBranch: h.abandonedBranch,
 		MinEarlyTransactions: s.plan.getMinEarlyTransactions(),
-		OffsiteGateways: offsiteGateways, OffsiteWait: s.plan.offsiteWait, IsOffsiteGatewayLost: h.isOffsiteGatewayLost,
+		OffsiteGateways:      offsiteGateways, OffsiteWait: s.plan.offsiteWait, IsOffsiteGatewayLost: h.isOffsiteGatewayLost,
 	})
 }
 

@@ -27,7 +27,8 @@ func selectDirectGateways(endpoints []Endpoint) []bool {
 	for _, isFirstPass := range []bool{true, false} {
 		for index, endpoint := range endpoints {
 			count := counts[endpoint.Config.Shard]
-			if endpoint.IsGateway && !isDirect[index] && count < directGatewayCount && (!isFirstPass || (endpoint.IsOffsite && count == 0)) {
+			isDue := !isFirstPass || (endpoint.IsOffsite && count == 0)
+			if endpoint.IsGateway && !isDirect[index] && count < directGatewayCount && isDue {
 				isDirect[index], counts[endpoint.Config.Shard] = true, count+1
 			}
 		}
