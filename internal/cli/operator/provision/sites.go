@@ -83,7 +83,7 @@ func (g *generator) assignSites() (*Sites, error) {
 		}
 	}
 	if err := sites.CheckGateways(g.gateways); err != nil && !g.inventory.DeclinesOffsiteGateways {
-		return nil, fmt.Errorf(`%w; give each node a "site", and each shard a gateway elsewhere, or set decline_offsite_gateways = true`, err)
+		return nil, fmt.Errorf(`%w; give each node a "site", and add a gateway elsewhere, or set decline_offsite_gateways = true`, err)
 	}
 	return sites, nil
 }
