@@ -31,6 +31,7 @@ type maintenance struct {
 	flush, checkpoint, save, recompute, reclaim, evict, release, spill task
 	preload                                                            task
 	flushAt                                                            time.Time
+	isRestoring                                                        bool // A Restore has verified its manifest, and has not ended.
 	// The block log below it has left the page cache.
 	evictedEnd store.Position
 	checkpointSchedule

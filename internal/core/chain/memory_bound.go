@@ -3,12 +3,9 @@ package chain
 import (
 	"fmt"
 	"math"
-	"sync/atomic"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/chain/checkpoint"
-	"github.com/nalora/nalora/internal/core/ledger"
-	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -117,27 +114,11 @@ func (c *Chain) advancePreload(now time.Time) {
 		c.genesisScratch.Delete()
 		c.genesisScratch = nil
 	}
-	if c.state.NeedsPreload() && !c.isRestoring.Load() {
-		preload := c.state.BeginPreload()
+	if c.state.NeedsPreload() && !m.isRestoring {
+		preload := c.state.BeginPreload(c.config.CoreCount - 1)
 		c.runTask(&m.preload, "read accounts", func() error {
-			// The only core reads one batch for each turn of the event loop.
-			preload.Read(c.config.CoreCount-1, func() bool { return c.config.CoreCount <= 1 || c.isRestoring.Load() || c.isClosed.Load() })
+			preload.Read()
 			return nil
 		}, func(error) { preload.Install() })
 	}
-}
-
-// preloadDuring reads absent accounts on the other cores while work, which executes blocks, runs.
-func (c *Chain) preloadDuring(work func() error) (err error) {
-	if c.config.isReadOnly || c.config.CoreCount <= 1 || !c.state.NeedsPreload() {
-		return work()
-	}
-	var isDone atomic.Bool
-	preload := c.state.BeginPreload()
-	defer preload.Install()
-	parallel.Run(c.config.CoreCount, func() {
-		defer isDone.Store(true)
-		err = ledger.CatchUnreadableState(work)
-	}, func() { preload.Read(c.config.CoreCount-1, isDone.Load) })
-	return err
 }

@@ -142,8 +142,7 @@ func (c *Chain) recoverChain() error {
 		return err
 	}
 	c.maintenance.evictedEnd = stored.restart.replayPosition
-	err = c.preloadDuring(func() error { return c.replayLogs(stored.restart.replayPosition) })
-	if err == nil && !c.config.isReadOnly {
+	if err = c.replayLogs(stored.restart.replayPosition); err == nil && !c.config.isReadOnly {
 		c.state.PrepareMigration()
 	}
 	return err

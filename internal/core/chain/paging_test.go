@@ -10,7 +10,6 @@ import (
 
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/chain/chaintest"
-	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/internal/core/peer/peertest"
 	"github.com/nalora/nalora/internal/storage/store"
@@ -152,33 +151,4 @@ func TestOpenReplaysPastADamagedAccount(t *testing.T) {
 	disk := node.Disk.Crash(100, 0)
 	storetest.FlipBit(t, disk, dataDirectory+"/checkpoints/6/0000000000000000.v1", 6000)
 	requireAccounts(t, node.OpenDisk(disk))
-}
-
-func TestRestartOnSeveralCoresReadsAllAccountsDuringAndAfterItsReplay(t *testing.T) {
-	const accountCount = 30_000
-	reference := ledgertest.NewNetwork(ledgertest.Options{AccountCount: accountCount, Balance: 1 << 40}).NewChain(t, 0)
-	appendBlock := func(index int) {
-		reference.AppendTransactions(reference.SignTransfer(reference.GetAccount(997*index), reference.GetAccount(1013*index+5).Address, 1))
-	}
-	appendBlock(0)
-	node := chaintest.NewNode(t, reference, chain.Config{Limits: chain.Limits{IncrementBytes: 1 << 12}, CoreCount: 4})
-	for node.AdvanceToTip(); node.IsWritingCheckpoint(); node.RunJobs() {
-		node.Now = node.Now.Add(time.Second)
-	}
-	for index := 1; index < 15; index++ { // An increment needs more blocks.
-		appendBlock(index)
-	}
-	node.AdvanceToTip()
-	require.NoError(t, node.Sync())
-
-	replayedCount := 0
-	node.Config.OnReplay = func(*ledger.Result) { replayedCount++ }
-	node = node.LosePower()
-	require.Equal(t, 14, replayedCount)
-	node.RunJobs()
-	require.Equal(t, accountCount, node.State().CountResidentAccounts())
-	require.False(t, node.State().NeedsPreload())
-	appendBlock(15)
-	node.AdvanceToTip()
-	requireAccounts(t, node)
 }

@@ -93,7 +93,7 @@ func (r *Restore) AddParts(response []byte, done func(now time.Time, isFinished 
 			err = errors.Join(r.chain.checkNotAbandoned(&r.tip.Certificate), r.checkBlockTime(), r.checkRestartHeight())
 		}
 		isFinished := err != nil || r.state != nil
-		r.chain.isRestoring.Store(r.sink != nil && !isFinished)
+		r.chain.maintenance.isRestoring = r.sink != nil && !isFinished
 		if err != nil {
 			r.Abort()
 		} else if r.state != nil {
@@ -132,7 +132,7 @@ func (r *Restore) checkRestartHeight() error {
 // Abort ends an unfinished Restore, and schedules the deletion of its files.
 func (r *Restore) Abort() {
 	r.chain.releaseID(r.id)
-	r.chain.isRestoring.Store(false)
+	r.chain.maintenance.isRestoring = false
 	if r.paged != nil {
 		_ = r.paged.Close() // Nothing was written.
 	}

@@ -182,9 +182,8 @@ func (m *interleaving) advancePreload() {
 		m.preload.Install()
 		m.preload = nil
 	} else if m.tested.NeedsPreload() {
-		preload, coreCount, isOneBatch := m.tested.BeginPreload(), m.drawValue(1, 3), m.random.IntN(2) == 0
-		m.preload = preload
-		m.readers.Go(func() { preload.Read(coreCount, func() bool { return isOneBatch }) })
+		m.preload = m.tested.BeginPreload(1)
+		m.readers.Go(m.preload.Read)
 	}
 }
 

@@ -73,5 +73,7 @@ func (s *State) IsNonResident(address *protocol.Address) bool {
 // NeedsPreload reports whether BeginPreload has accounts to read. That needs a resident limit within which all accounts fit.
 func (s *State) NeedsPreload() bool { return s.accounts.NeedsPreload() }
 
-// BeginPreload returns the unfinished read of the absent accounts.
-func (s *State) BeginPreload() *Preload { return s.accounts.BeginPreload() }
+// BeginPreload returns the read of the next absent accounts, which takes coreCount cores for a few milliseconds.
+func (s *State) BeginPreload(coreCount int) *Preload {
+	return s.accounts.BeginPreload(max(1, coreCount))
+}

@@ -213,8 +213,8 @@ func (m *modelMachine) advancePreload(*rapid.T) {
 		m.preload.Install()
 		m.preload = nil
 	} else if m.state.NeedsPreload() {
-		m.preload = m.state.BeginPreload()
-		m.preload.Read(1, func() bool { return true })
+		m.preload = m.state.BeginPreload(1)
+		m.preload.Read()
 	}
 }
 

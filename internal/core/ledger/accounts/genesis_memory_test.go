@@ -41,8 +41,8 @@ func TestResidentAccountTakesAtMost256Bytes(t *testing.T) {
 	table.Commit()
 	absentBytes := measureLiveHeap()
 	for table.SetResidentLimit(accountCount); table.NeedsPreload(); {
-		preload := table.BeginPreload()
-		preload.Read(2, func() bool { return false })
+		preload := table.BeginPreload(2)
+		preload.Read()
 		preload.Install()
 	}
 	require.Equal(t, accountCount, table.CountResidents())

@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/nalora/nalora/internal/core/ledger/addressorder"
 	"github.com/nalora/nalora/internal/core/ledger/commitment"
@@ -56,4 +57,47 @@ func (t *Table) VerifyPages(coreCount int) error {
 		errs[begin/PagesPerSpan] = t.newBatch(pages).Read()
 	})
 	return cmp.Or(errs...)
+}
+
+// Preload reads absent pages ahead of their use.
+type Preload struct {
+	table   *Table
+	pages   []pagestore.Page
+	batches []*pagestore.Batch
+	isRead  bool
+}
+
+// NeedsPreload reports whether the table has absent pages that BeginPreload has not yet returned, and memory for all of them.
+func (t *Table) NeedsPreload() bool {
+	return t.pager.absentCount > 0 && int(t.pager.nextPreloadPage) < len(t.Pages) && t.pager.maxResidentCount > 0 &&
+		!t.exceedsResidentLimit()
+}
+
+// BeginPreload returns the read of the next absent pages, in at most batchCount batches.
+func (t *Table) BeginPreload(batchCount int) *Preload {
+	var pageIndexes []uint32
+	for next := &t.pager.nextPreloadPage; int(*next) < len(t.Pages) && len(pageIndexes) < batchCount*pagestore.MaxBatchPages; *next++ {
+		if t.Pages[*next] == nil {
+			pageIndexes = append(pageIndexes, *next)
+		}
+	}
+	preload := &Preload{table: t, pages: t.allocatePages(pageIndexes)}
+	for pages := range slices.Chunk(preload.pages, pagestore.MaxBatchPages) {
+		preload.batches = append(preload.batches, t.newBatch(pages))
+	}
+	return preload
+}
+
+// Read is safe while the table is in use. It ignores an error, which the read of a needed page then reports.
+func (p *Preload) Read() {
+	errs := make([]error, len(p.batches))
+	parallel.RunIndexes(len(errs), len(errs), func(index int) { errs[index] = p.batches[index].Read() })
+	p.isRead = cmp.Or(errs...) == nil
+}
+
+// Install follows Read between two blocks. It makes those pages resident that are still absent and unchanged.
+func (p *Preload) Install() {
+	if t := p.table; p.isRead && !t.exceedsResidentLimit() {
+		t.installUnchanged(p.pages)
+	}
 }

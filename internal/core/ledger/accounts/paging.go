@@ -17,7 +17,7 @@ import (
 // pager keeps the pages of idle accounts out of memory. An absent page is its content in stored with its delta on top,
 // and its accounts are not in the accountIndex. The first page, and a last page that is not full, are never absent.
 type pager struct {
-	// mutex is held while a page is allocated, installed or evicted or stored changes, and by a View or a Preload while it looks at them.
+	// mutex is held while a page is installed or evicted or stored changes, and by a View while it looks at them.
 	mutex   sync.Mutex
 	stored  *pagestore.Table // Nil if the table has no indexed checkpoint.
 	changes *ChangeSet       // Since the version of stored.
@@ -33,9 +33,8 @@ type pager struct {
 	// queue holds the resident pages from 1 to lastQueuedPage, in the order of their eviction.
 	queue           []uint32
 	lastQueuedPage  uint32
-	loadedCount     int      // Since the last eviction.
-	preload         *Preload // Nil unless one is unfinished.
-	isPreloaded     bool
+	loadedCount     int // Since the last eviction.
+	nextPreloadPage uint32
 	readerCount     int
 	recordAllocator paged.Allocator[recordstore.Page]
 	nodeAllocator   paged.Allocator[merkle.Page]
@@ -84,7 +83,6 @@ func (t *Table) IsNonResident(address *protocol.Address) bool {
 // unless that is nil. It can miss an account, which FindAccount then loads.
 func (t *Table) LoadAccounts(count int, getAddress func(position int) *protocol.Address, isNeeded func(position int) bool) {
 	var unknown []protocol.Address
-	t.pager.preload.installFinished()
 	for begin := 0; begin < count && t.pager.absentCount > 0; begin += 2 * prefetch.BatchSize {
 		batch := make([]*protocol.Address, 0, 2*prefetch.BatchSize)
 		for position := begin; position < min(count, begin+cap(batch)); position++ {
@@ -136,9 +134,7 @@ func (t *Table) loadRecords(indexes []uint32) {
 		return
 	}
 	slices.Sort(pageIndexes)
-	pageIndexes = slices.Compact(pageIndexes)
-	t.pager.preload.withdrawPages(pageIndexes)
-	pages := t.allocatePages(pageIndexes)
+	pages := t.allocatePages(slices.Compact(pageIndexes))
 	t.runReads(t.pager.readerCount, len(pages), pagestore.MaxBatchPages, func(begin, end int) { t.newBatch(pages[begin:end]).MustRead() })
 	t.installPages(pages)
 }
@@ -146,8 +142,6 @@ func (t *Table) loadRecords(indexes []uint32) {
 // allocatePages returns the memory for the pages at pageIndexes.
 func (t *Table) allocatePages(pageIndexes []uint32) []pagestore.Page {
 	p, pages := &t.pager, make([]pagestore.Page, len(pageIndexes))
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	liveCount := min(t.Size, cmp.Or(p.maxResidentCount, t.Size)) / pageLength
 	for position, pageIndex := range pageIndexes {
 		pages[position] = pagestore.Page{

@@ -16,13 +16,6 @@ func (s IndexSet) InsertIndex(index uint32) bool {
 	return wasAbsent
 }
 
-// DeleteIndex removes index from the set, which need not cover it.
-func (s IndexSet) DeleteIndex(index uint32) {
-	if int(index/64) < len(s) {
-		s[index/64] &^= 1 << (index % 64)
-	}
-}
-
 // ContainsIndex reports whether index is in the set, which need not cover it.
 func (s IndexSet) ContainsIndex(index uint32) bool {
 	return int(index/64) < len(s) && s[index/64]>>(index%64)&1 != 0
