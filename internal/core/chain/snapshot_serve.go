@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/chain/blockstore"
@@ -32,8 +33,9 @@ type servedSnapshot struct {
 	id                uint64
 	state             *ledger.Snapshot
 	createdAt, usedAt time.Time
-	jobCount          int    // The jobs that are reading state.
-	firstChunk        uint64 // The chunks below it have been released.
+	jobCount          int           // The jobs that are reading state.
+	chunkCount        atomic.Uint64 // Zero until a job has computed it.
+	firstChunk        uint64        // The chunks below it have been released.
 	spill             spill
 	// isEnded means that another state has replaced the one that it reads. Until its jobs finish, checkpointIDs are not deleted.
 	isEnded       bool
@@ -133,6 +135,12 @@ func (c *Chain) MayTakeSnapshot(request PartRequest) bool {
 	return request.Kind == PartHeader || (request.Height == c.GetCommitted().Header.Height && c.findSnapshot(request) == nil)
 }
 
+// HasServedChunk reports whether first and the part that is distance parts later are chunks of a snapshot that is being served.
+func (c *Chain) HasServedChunk(first PartID, distance int) bool {
+	snapshot := c.findSnapshot(PartRequest{PartID: first})
+	return first.Kind == PartChunk && snapshot != nil && first.Index+uint64(distance) < snapshot.chunkCount.Load()
+}
+
 // findSnapshot returns a served snapshot that has the requested part, or nil.
 func (c *Chain) findSnapshot(request PartRequest) *servedSnapshot {
 	if index := slices.IndexFunc(c.served, func(served *servedSnapshot) bool { return served.canServe(request) }); index >= 0 {
@@ -208,6 +216,7 @@ func (s *servedSnapshot) getLayout() snapshotLayout {
 
 func (c *Chain) encodeParts(snapshot *servedSnapshot, spilled *spill, request PartRequest) (parts PartList, err error) {
 	layout := snapshot.getLayout()
+	snapshot.chunkCount.Store(layout.chunkCount)
 	var byteCount uint64
 	for id, isFound := request.PartID, true; isFound && byteCount < request.MinBytes; {
 		// A batch has as many chunks as cannot complete the response before the last of them.

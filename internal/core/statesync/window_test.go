@@ -12,7 +12,7 @@ import (
 )
 
 func TestSourceWithSeveralCoresSendsLargerPartsOfASnapshotWhoseAccountsStayInMemory(t *testing.T) {
-	const accountCount = 100_000
+	const accountCount = 150_000
 	c := newClusterWithAccounts(t, 0, 1, accountCount)
 	c.limits, c.coreCount = chain.Limits{IncrementBytes: 4096}, 4
 	source := c.addNode(Config{})
@@ -30,5 +30,6 @@ func TestSourceWithSeveralCoresSendsLargerPartsOfASnapshotWhoseAccountsStayInMem
 	})
 	c.waitForTip(validator, 2*time.Second)
 	require.Greater(t, residentCount, accountCount-4096)
+	require.Empty(t, source.server.nextParts)
 	require.Less(t, responseCount, int(source.EstimateSnapshotBytes()/targetRunBytes)*2/3)
 }
