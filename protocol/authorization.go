@@ -19,7 +19,7 @@ const (
 	MaxMandateLifetime = 10 * MaxHoldLifetime
 	maxPeriodMonths    = 120
 	// MaxBlockCaptureLegs is the number of legs after which a block executes no further capture. One without legs counts as one.
-	MaxBlockCaptureLegs = 8192
+	MaxBlockCaptureLegs = MaxBlockTransfers
 	MaxBlockExpiries    = 512
 	// CaptureNonceBase plus n is the nonce in the receipts of the n-th leg that captures have taken from an account.
 	CaptureNonceBase = 3 * KeyedNonceBase

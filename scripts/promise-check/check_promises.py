@@ -18,6 +18,7 @@ from pathlib import Path
 import random_scenarios  # noqa: F401 - It adds to SCENARIOS.
 import term_scenarios  # noqa: F401 - It adds to SCENARIOS.
 from checker import Checker, load_record
+from authorization_workload import AuthorizationWorkload
 from control_workload import ControlWorkload
 from deployment import Deployment, add_arguments
 from key_workload import KeyWorkload
@@ -34,8 +35,8 @@ def select_scenarios(patterns: list[str]) -> list[str]:
     return [name for pattern in patterns for name in fnmatch.filter(SCENARIOS, pattern)]
 
 
-async def run_load(network: Deployment, workload: Workload, controls: ControlWorkload, sdk: SdkWorkload | None,
-                   names: list[str]) -> None:
+async def run_load(network: Deployment, workload: Workload, controls: list[ControlWorkload | AuthorizationWorkload],
+                   sdk: SdkWorkload | None, names: list[str]) -> None:
     """Send load during the named scenarios, wait for its results, and stop every client."""
     options = network.options
     workload.start_background()
@@ -44,7 +45,8 @@ async def run_load(network: Deployment, workload: Workload, controls: ControlWor
     rates = workload.get_rates() + KeyWorkload(workload).get_rates() + SingleWorkload(workload).get_rates()
     loads = [asyncio.create_task(workload.generate_load(rates, options.load))]
     if not options.bursts:
-        loads += [*controls.start_tasks(workload), asyncio.create_task(run_staking_load(network))]
+        loads += [*(task for control in controls for task in control.start_tasks(workload)),
+                  asyncio.create_task(run_staking_load(network))]
     if sdk:
         await sdk.start_driver(workload)
         loads.append(asyncio.create_task(workload.generate_load(sdk.get_rates(), options.sdk_load)))
@@ -67,7 +69,7 @@ async def record_run(arguments: argparse.Namespace, names: list[str], directory:
     assert main_task
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, main_task.cancel)
     network = Deployment(arguments, directory, recorder)
-    controls = ControlWorkload(network)
+    controls = [ControlWorkload(network), AuthorizationWorkload(network)]
     sdk = SdkWorkload(network, arguments.sdk_driver) if arguments.sdk_driver else None
     workload = Workload(network, arguments.seed + 2**32)
     try:

@@ -10,6 +10,8 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from pathlib import Path
 
+from authorization_checker import AuthorizationChecker, count_records, list_openings
+from formats import AUTHORIZE_KIND, CAPTURE_NONCE_BASE, RELEASE_KIND
 from formats import (CANCEL_KIND, CANCELLED, CREDIT, DEBIT, FEES, FORFEIT, IMPORT_KIND, IMPORTED, KEYED_NONCE_BASE,
                      REJECTED, RELEASE, TRANSFER_KIND, VOID, ZERO_HASH, Account, CertifiedHeader, Channel, Header,
                      ProofError, Ranges, Reader, Receipt, StakeDocument, Transfer, Tree, compute_hash, compute_root, decode,
@@ -26,7 +28,7 @@ STOPPED_STATES = ("killed", "paused", "isolated")
 MUST_SETTLE = ("plain", "spend_received", "to_stalled")
 KEY_MUST_SETTLE = ("key_plain", "key_concurrent", "key_equal_content", "key_fee_limit")
 # A future point waits for other keys of its account, and a repetition by SubmitOne is sent only once.
-UNTIMED_PURPOSES = ("key_future_point", "key_submit_one", "control_untimed")
+UNTIMED_PURPOSES = ("key_future_point", "key_submit_one", "control_untimed", "authorization")
 SENDER_RECEIPT_KINDS = (DEBIT, REJECTED, CANCELLED, IMPORTED)
 DEFAULT_RECENT_KEYS = 524_288
 # A slow machine or a stopped node can cause a violation of these promises, whose deadlines are a few seconds.
@@ -299,7 +301,7 @@ class Checker:
             self.expect(len(nonces) == len(set(nonces)), "LEDGER", f"account {address.hex()} used a nonce twice")
             for entry, balance in zip(entries, balances[address]):
                 totals[RELEASE] -= entry.amount * (entry.kind == ISSUED)
-                if entry.kind == REJECTED and entry.operation not in (RESOLUTION_KIND, ORDER_KIND) and not (
+                if entry.kind == REJECTED and entry.operation not in (RESOLUTION_KIND, ORDER_KIND, AUTHORIZE_KIND, RELEASE_KIND) and not (
                         entry.reason == INSUFFICIENT_FUNDS and balance < entry.amount + entry.fee):
                     self.violations["LEDGER"].append(f"{entry.transaction_id.hex()} was rejected at balance {balance}")
                 if entry.kind == RELEASE or entry.kind == DEBIT and entry.operation:
@@ -314,8 +316,9 @@ class Checker:
         difference = sum(b[-1] for b in balances.values()) + totals[RELEASE] + in_flight - self.initial_balances.total()
         self.expect(difference == totals[FEES] == 0, "EXACTLY-ONCE",
                     f"balances, bonds and channels differ from the supply by {difference}, and fees by {totals[FEES]}")
+        slots = {opening.counterparty for opening in list_openings(self.statements)}  # No key can read their statements.
         for address, sequence in self.receipts:
-            if sequence > len(self.statements.get(address, [])):
+            if sequence > len(self.statements.get(address, [])) and address not in slots:
                 self.violations["FINALITY"].append(f"entry {sequence} of {address.hex()} is not in its final statement")
         for event, header, account in self.views:
             address = bytes.fromhex(event["address"])
@@ -331,6 +334,7 @@ class Checker:
                         for a, e in self.statements.items())
             known += sum(entry.kind == ISSUED for address, entries in self.statements.items() if get_shard(address) == shard
                          for entry in entries)  # The ledger stores each bank reference as an account.
+            known += count_records(self.statements, shard)
             expected_size = (1 << known.bit_length()) + known + 1  # The padded link leaves, the list head and the accounts.
             self.expect(size == expected_size, "LEDGER", f"shard {shard} has {size} account leaves, expected {expected_size}")
 
@@ -443,7 +447,7 @@ class Checker:
             self.counts["transfers of the SDK or of orders"] += 1
         unfinished_count = 0
         for transfer, event in self.transfers.values():
-            if event["purpose"] == "control":
+            if event["purpose"] in ("control", "authorization"):
                 continue
             own, name = sorted(entries[transfer.id], key=lambda entry: entry.kind), transfer.id.hex()
             kinds = tuple(entry.kind for entry in own)
@@ -504,7 +508,7 @@ class Checker:
                     self.counts[f"resolutions {action.get('kind')}"] += 1
                 elif entry.kind in SENDER_RECEIPT_KINDS:
                     self.expect(not is_frozen, "CONTROL", f"frozen account {address.hex()} paid in {entry.sequence}")
-                    if entry.nonce > ORDER_NONCE_BASE:
+                    if ORDER_NONCE_BASE < entry.nonce < CAPTURE_NONCE_BASE:
                         order, order_count = orders.get(entry.transaction_id.hex(), {}), order_count + 1
                         self.expect((order.get("nonce"), order.get("amount"), order.get("is_approved")) == (
                             order_count, entry.amount, True) and entry.nonce == ORDER_NONCE_BASE + order_count,
@@ -678,6 +682,7 @@ class Checker:
             self.check_transfers()
             self.check_payment_keys()
             self.check_controls()
+            AuthorizationChecker(self).check_record()
             self.check_staking()
             self.check_stall_proofs()
             self.check_credit_delays()

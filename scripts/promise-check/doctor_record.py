@@ -152,6 +152,11 @@ def generate_alterations(record: list[Json], baseline: Checker) -> Iterator[tupl
         for event in record]
     issue = next(event for event in events["action_result"] if event["success_count"])
     yield "bank reference issues twice", "successful submissions", [*record, {**issue, "expected_count": 0}]
+    yield "capture pays other legs", "its proved signings have", [
+        {**event, "legs": [[address, amount + 1] for address, amount in event["legs"]]} if "legs" in event else event for event in record]
+    for name, expected, change in (("capture after the expiry", "after its expiry or closing", {"expires_at": 0}),
+                                   ("captures exceed the amount", "per period", {"amount": 1})):
+        yield name, expected, [{**event, "terms": {**event["terms"], **change}} if "terms" in event else event for event in record]
     yield from generate_sdk_alterations(record, baseline)
     first_plain = next(event for event in events["transfer"] if event["purpose"] == "plain")
     yield "lost transfer", "never had a proved", [*record, flip_bit(first_plain, -1, "transaction")]

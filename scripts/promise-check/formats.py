@@ -18,7 +18,8 @@ Ranges = tuple[tuple[int, int], ...]
 ZERO_HASH = bytes(32)
 DEBIT, CREDIT, REJECTED, VOID, FEES, RELEASE, FORFEIT, CANCELLED, IMPORTED, ISSUED, FROZEN, UNFROZEN = range(1, 13)
 TRANSFER_KIND, RESOLUTION_KIND, CANCEL_KIND, IMPORT_KIND, REDEEM_KIND, ORDER_KIND, QUORUM_KIND = 0, 2, 8, 9, 10, 11, 12
-KEYED_NONCE_BASE, ORDER_NONCE_BASE = 10**12, 2 * 10**12
+AUTHORIZE_KIND, RELEASE_KIND, CAPTURE_KIND = 13, 14, 15
+KEYED_NONCE_BASE, ORDER_NONCE_BASE, CAPTURE_NONCE_BASE = 10**12, 2 * 10**12, 3 * 10**12
 FINALIZE = 3
 BECH32_ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
 
@@ -87,6 +88,14 @@ def get_shard(address: bytes) -> int:
 
 def hash_payment_key(sender: bytes, name: bytes) -> bytes:
     return compute_hash(encode_tag("KY") + sender + encode_bytes(name))[:16]
+
+
+def encode_authorization_id(opening: Receipt) -> bytes:
+    return opening.account[:2] + opening.outbox_index.to_bytes(8) + opening.transaction_id[:16]
+
+
+def compute_slot_address(authorization_id: bytes) -> bytes:
+    return authorization_id[:2] + compute_hash(encode_tag("AS") + authorization_id[2:6])[:20]
 
 
 def extend_key_chain(key_hash: bytes, payment_key: bytes) -> bytes:

@@ -103,19 +103,21 @@ func TestAuthorizationsAndExpiriesAreBounded(t *testing.T) {
 
 func TestLegsPerBlockAndCapturesPerAuthorizationAreBounded(t *testing.T) {
 	chain, _ := newChains(t, ledgertest.Options{Balance: 1_000_000})
-	ids, _ := createAuthorizations(chain, chain.GetAccount(1), newHoldTerms(chain, 100_000, time.Hour), 1)
-	capture := protocol.Capture{Authorization: ids[0], Legs: []protocol.CaptureLeg{{Recipient: chain.GetAccount(2).Address, Amount: 1}}}
-	for first := uint64(1); first <= protocol.MaxCaptures; first += protocol.MaxBlockCaptureLegs {
+	ids, _ := createAuthorizations(chain, chain.GetAccount(1), newHoldTerms(chain, 200_000, time.Hour), 1)
+	leg := protocol.CaptureLeg{Recipient: chain.GetAccount(2).Address, Amount: 1}
+	capture := protocol.Capture{Authorization: ids[0], Legs: []protocol.CaptureLeg{leg, leg}}
+	const blockCount = protocol.MaxBlockCaptureLegs / 2
+	for first := uint64(1); first <= protocol.MaxCaptures; first += blockCount {
 		var transactions []*protocol.Transaction
-		for number := first; number <= min(first+protocol.MaxBlockCaptureLegs, protocol.MaxCaptures); number++ {
+		for number := first; number <= min(first+blockCount, protocol.MaxCaptures); number++ {
 			transactions = append(transactions, newCapture(chain, capture, number))
 		}
-		if result := chain.AppendTransactions(transactions...); len(transactions) > protocol.MaxBlockCaptureLegs {
+		if result := chain.AppendTransactions(transactions...); len(transactions) > blockCount {
 			require.Equal(t, []ledger.Skip{{ID: transactions[len(transactions)-1].ID, Err: ledger.ErrBlockLimit}}, result.Skipped)
 		}
 	}
 	require.Zero(t, readReserve(chain, chain.GetAccount(1).Address).CountSlots())
-	require.EqualValues(t, 1_000_000-protocol.MaxCaptures, chain.GetBalance(chain.GetAccount(1).Address))
+	require.EqualValues(t, 1_000_000-2*protocol.MaxCaptures, chain.GetBalance(chain.GetAccount(1).Address))
 	requireSupply(t, chain)
 }
 

@@ -109,10 +109,18 @@ var getCapacityLoad = sync.OnceValue(func() *capacityLoad {
 })
 
 func signBatch(network *ledgertest.Network, contents []protocol.TransactionContent) *mempool.Batch {
-	batch, items := &mempool.Batch{Hints: make([]signature.Hint, len(contents))}, make([]signature.Item, len(contents))
+	transactions := make([]*protocol.Transaction, len(contents))
 	for index, content := range contents {
-		batch.Transactions = append(batch.Transactions, content.Sign(network.FindKey(content.Key)))
-		items[index] = batch.Transactions[index].NewBatchItem()
+		transactions[index] = content.Sign(network.FindKey(content.Key))
+	}
+	return newHintedBatch(transactions)
+}
+
+func newHintedBatch(transactions []*protocol.Transaction) *mempool.Batch {
+	batch := &mempool.Batch{Transactions: transactions, Hints: make([]signature.Hint, len(transactions))}
+	items := make([]signature.Item, len(transactions))
+	for index, transaction := range transactions {
+		items[index] = transaction.NewBatchItem()
 		items[index].Hint = &batch.Hints[index]
 	}
 	signature.FillHints(items)
@@ -237,8 +245,9 @@ func (s capacitySample) addClocks() capacitySample {
 
 // BenchmarkCapacity saturates real validators, with their signature checks, agreement and fsyncs, from gateways that cost nothing. It
 // omits TLS, feeds and other shards, and measures from a fifth of the transfers to nine tenths. Run it with -benchtime 1x.
-func BenchmarkCapacity(b *testing.B) {
-	load := getCapacityLoad()
+func BenchmarkCapacity(b *testing.B) { measureCapacity(b, getCapacityLoad()) }
+
+func measureCapacity(b *testing.B, load *capacityLoad) {
 	var members []*capacityMember
 	for index := range *capacityMembers {
 		members = append(members, openCapacityMember(b, load.network, index))

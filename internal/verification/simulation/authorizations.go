@@ -42,7 +42,11 @@ func (s *shard) submitAuthorizationTransactions() {
 		s.submitAuthorization()
 		return
 	}
-	target := c.authorizations[max(0, len(c.authorizations)-1-s.random.IntN(4))]
+	s.startRace(c.authorizations[max(0, len(c.authorizations)-1-s.random.IntN(4))])
+}
+
+func (s *shard) startRace(target *modeledAuthorization) {
+	c := s.customer
 	s.submitCapture(target, 1+s.random.IntN(3))
 	switch s.random.IntN(5) {
 	case 0:
@@ -62,7 +66,7 @@ func (s *shard) submitAuthorization() {
 	c := s.customer
 	terms := &protocol.AuthorizationTerms{
 		CaptureKey: c.merchant.key.PublicKey(), Amount: 100 + s.random.Uint64N(200), IsReserved: s.random.IntN(3) > 0,
-		ExpiresAt: s.getTimestamp().Add(drawDuration(s.random, 300*time.Millisecond, 10*time.Second)),
+		ExpiresAt: s.getTimestamp().Add(drawDuration(s.random, time.Second, 15*time.Second)),
 	}
 	if !terms.IsReserved {
 		terms.PeriodSeconds = s.random.Uint64N(2)

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"time"
 
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/protocol"
@@ -99,6 +100,8 @@ func (s *shard) applyPayerReceipt(receipt *protocol.Receipt, epoch uint64) {
 				id: id, terms: terms, createdAt: receipt.Time, createdEpoch: epoch, capturedByPeriod: map[uint64]uint64{},
 				heldAmount: receipt.Amount, mayClose: !terms.IsReserved,
 			})
+			created := c.authorizations[len(c.authorizations)-1]
+			s.RunAfter(drawDuration(s.random, time.Millisecond, time.Second), func() { s.startRace(created) })
 		}
 	case open == nil:
 		s.reportViolation(TagExactlyOnce, "shard %d returns %d from the closed authorization %s", s.id, receipt.Amount, id)
