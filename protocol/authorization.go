@@ -47,6 +47,7 @@ type AuthorizationTerms struct {
 
 // Code implements codec.Value.
 func (t *AuthorizationTerms) Code(c *codec.Codec) {
+	c.Bytes(&t.Reference, MaxReferenceBytes)
 	t.CaptureKey.Code(c)
 	c.Varint(&t.Amount)
 	c.Bool(&t.IsReserved)
@@ -56,7 +57,14 @@ func (t *AuthorizationTerms) Code(c *codec.Codec) {
 	c.Varint(&t.PeriodMonths)
 	(*PublicKey)(&t.HashLock).codeOptional(c)
 	codec.List(c, &t.Payees, MaxCaptureLegs, (*Address).Code)
-	c.Bytes(&t.Reference, MaxReferenceBytes)
+}
+
+// ReadTermsReference returns the Reference of valid encoded AuthorizationTerms.
+func ReadTermsReference(encoded []byte) []byte {
+	if end := 1 + int(encoded[0]); end > 1 {
+		return encoded[1:end:end]
+	}
+	return nil
 }
 
 // HasPeriod reports whether Amount renews.
@@ -166,8 +174,8 @@ type Authorization struct {
 // Code implements codec.Value.
 func (a *Authorization) Code(c *codec.Codec) {
 	c.Tag(tagAuthorization)
-	a.AuthorizationTerms.Code(c)
 	a.Payer.Code(c)
+	a.AuthorizationTerms.Code(c)
 	a.TransactionID.Code(c)
 	a.SignerKey.codeOptional(c)
 	c.Varint(&a.Captured)
@@ -208,6 +216,14 @@ func DecodeAuthorization(attachment []byte) *Authorization {
 		return nil
 	}
 	return authorization
+}
+
+// ReadPayer returns the Payer of an encoded Authorization, and any address for other input.
+func ReadPayer(attachment []byte) (payer Address) {
+	if len(attachment) >= 4+addressBytes {
+		parseAddress(&payer, (*[addressBytes]byte)(attachment[4:]))
+	}
+	return payer
 }
 
 // UsesAuthorizations reports whether t, or the Order in it, needs Rules.AcceptsAuthorizations.

@@ -45,8 +45,13 @@ func Append(buffer []byte, value Value) []byte {
 
 // Decode parses all of data into value. Byte slices in value alias data.
 func Decode(data []byte, value Value) error {
-	c := Codec{buffer: data, decoding: true}
-	value.Code(&c)
+	return new(Codec).DecodeValue(data, value)
+}
+
+// DecodeValue is Decode for a hot loop that reuses one Codec.
+func (c *Codec) DecodeValue(data []byte, value Value) error {
+	*c = Codec{buffer: data, decoding: true}
+	value.Code(c)
 	if len(c.buffer) > 0 {
 		c.Failf("%d trailing bytes", len(c.buffer))
 	}

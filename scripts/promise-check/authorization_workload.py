@@ -43,8 +43,8 @@ class AuthorizationWorkload:
         random, merchant = self.workload.random, self.network.create_wallet(payer.shard)
         is_hold, lifetime = random.random() < 0.6, random.uniform(0.5, 3)
         expires_at, period = get_time_us() + int(lifetime * 1e6), 0 if is_hold else PERIOD_SECONDS
-        terms = (merchant.key + encode_varint(AMOUNT) + bytes([is_hold]) + bytes(8) + expires_at.to_bytes(8) + encode_varint(period)
-                 + bytes(4))
+        terms = (encode_bytes(b"") + merchant.key + encode_varint(AMOUNT) + bytes([is_hold]) + bytes(8) + expires_at.to_bytes(8) + encode_varint(period)
+                 + bytes(3))
         receipt = await self.submit_content(payer, Content(AUTHORIZE_KIND, payer.address, AMOUNT * is_hold, terms), next(payer.nonces),
                                             terms={"amount": AMOUNT, "is_hold": is_hold, "expires_at": expires_at, "period": period})
         if receipt is None or receipt.kind != DEBIT:

@@ -117,8 +117,8 @@ var mutations = []mutation{
 		"e.storeAuthorization(open.slotIndex, open.Authorization)", ""},
 	{"payer releases a hold", TagExactlyOnce, "internal/core/ledger/execution/holds.go",
 		"open.IsReserved && e.version.Header.Time <= open.ExpiresAt", "false"},
-	{"rollback keeps an attachment", TagExactlyOnce, "internal/core/ledger/accounts/modify.go",
-		"slices.Clone(current.Attachment)", "slices.Clip(current.Attachment)"},
+	{"rollback keeps an attachment", TagExactlyOnce, "internal/core/ledger/accounts/attachments.go",
+		"slices.Clone(extended.Attachment)", "slices.Clip(extended.Attachment)"},
 	{"order replayed", TagExactlyOnce, "internal/core/ledger/execution/controls.go", "order.Nonce != controls.OrderCount+1", "false"},
 	{"wallet ignores its checkpoint", TagLightClient, "lightclient/balance.go", "case checkpoint.Height == 0:", "case true:"},
 	{

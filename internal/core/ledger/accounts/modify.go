@@ -1,8 +1,6 @@
 package accounts
 
 import (
-	"slices"
-
 	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
 )
@@ -31,7 +29,7 @@ func (t *Table) ModifyExtension(index uint32) *recordstore.Extension {
 	t.ModifyRecord(index).Flags |= recordstore.OwnsExtension
 	copied := &recordstore.Extension{
 		Key: current.Key, RecoveryKey: current.RecoveryKey, UnusedNonces: current.UnusedNonces.Clone(), Controls: current.Controls.Clone(),
-		Weight: current.Weight, Attachment: slices.Clone(current.Attachment),
+		Weight: current.Weight, Attachment: current.Attachment,
 	}
 	t.SetExtension(index, copied)
 	t.block.extendedIndexes = append(t.block.extendedIndexes, index)

@@ -93,7 +93,7 @@ func (h Hasher) hashModified(nodes []protocol.Hash, indexes []uint32, secret *pr
 		for _, index := range batch {
 			h.Store.GetRecord(index).Flags &^= recordstore.IsDirty
 		}
-		if secret != nil {
+		if h.Store.PrefetchExtensions(batch); secret != nil {
 			DeriveBlinds(h.Store, secret, batch)
 		}
 		h.hashRecords(nodes[:len(batch)], batch)

@@ -16,7 +16,7 @@ type authorizer struct {
 	parent     *Version
 	blockTime  protocol.Timestamp
 	rules      *protocol.Rules
-	capture    *checkedCapture // Of the last KindCapture that authorizeTransaction has accepted.
+	capture    *checkedCapture // Of the last KindCapture. Each one reuses its memory.
 }
 
 // authorizeTransaction returns the sender's index, or the reason to skip transaction. It formats no

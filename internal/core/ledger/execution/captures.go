@@ -35,18 +35,22 @@ type checkedCapture struct {
 	protocol.Capture
 	open       openAuthorization
 	payerIndex uint32
+	stored     protocol.Authorization // That of open.
+	decoder    codec.Codec
 }
 
 // authorizeCapture is authorizeTransaction for a valid KindCapture of this shard. It sets a.capture. Nobody would pay the fee of a
 // rejection, so every cause skips the transaction, and leaves its number unused.
 func (a *authorizer) authorizeCapture(transaction *protocol.Transaction) error {
-	capture := &checkedCapture{}
-	_ = codec.Decode(transaction.Payload, &capture.Capture) // Validate has decoded the same bytes.
-	var slotNonce uint64
+	if a.capture == nil {
+		a.capture = new(checkedCapture)
+	}
+	capture, slotNonce := a.capture, uint64(0)
+	_ = capture.decoder.DecodeValue(transaction.Payload, &capture.Capture) // Validate has decoded the same bytes.
 	if index, isFound := a.accounts.FindAccount(&transaction.Sender); isFound {
 		slotNonce = a.accounts.GetRecord(index).HighestNonce
 	}
-	capture.open = readSlot(a.accounts, capture.Authorization.Slot, transaction.Sender)
+	capture.open = readSlot(a.accounts, capture.Authorization.Slot, transaction.Sender, &capture.decoder, &capture.stored)
 	switch open := &capture.open; {
 	case transaction.Nonce <= slotNonce:
 		return ErrNonceUsed
@@ -59,7 +63,7 @@ func (a *authorizer) authorizeCapture(transaction *protocol.Transaction) error {
 	case open.id != capture.Authorization || open.CaptureKey != transaction.Key:
 		return ErrWrongKey
 	}
-	if a.capture = capture; len(capture.Legs) == 0 {
+	if len(capture.Legs) == 0 {
 		return nil
 	}
 	if a.parent.Registry.Parameters.Fee > transaction.MaxFee {
@@ -125,7 +129,7 @@ func (e *execution) executeCapture(transaction *protocol.Transaction, capture *c
 	heldAmount, number := open.GetHeldAmount(), transaction.Nonce-open.id.GetNonce(0)
 	open.RecordCapture(blockTime, amount)
 	isClosing := capture.IsFinal || number == protocol.MaxCaptures || (!open.HasPeriod() && open.Captured == open.Amount)
-	reserve := e.modifyReserve(open.Payer)
+	reserve := e.modifyReserve(protocol.ComputeReserveAddress(open.Payer))
 	if isClosing {
 		receipt = e.unreserveAmount(open, *reserve, heldAmount, protocol.KindRelease)
 	} else if open.IsReserved {

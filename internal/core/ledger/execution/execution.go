@@ -10,6 +10,7 @@ import (
 	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
 	"github.com/nalora/nalora/internal/core/ledger/staking"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
 // minParallelCount is the number of transactions and credits below which other cores gain less than it costs to wake them.
@@ -34,7 +35,10 @@ type execution struct {
 	voidedRangeCount   int
 	examinedOrderCount int
 	captureLegCount    int
-	attachmentBuffer   []byte
+	// The remaining fields are memory that each authorization reuses.
+	attachmentBuffer []byte
+	authorization    protocol.Authorization
+	coder            codec.Codec
 }
 
 func (x *Executor) newExecution(parent *Version, blockTime protocol.Timestamp, candidates *protocol.Body, maxCoreCount int) *execution {

@@ -17,39 +17,46 @@ type openAuthorization struct {
 	slotIndex   uint32 // Of the slot's record.
 }
 
-// readSlot returns the authorization in slot, which has address. Its Authorization is nil if there is none.
-func readSlot(table *accounts.Table, slot uint32, address protocol.Address) (open openAuthorization) {
+// readSlot decodes the authorization in slot, which has address, into target. The result's Authorization is nil if there is none.
+func readSlot(
+	table *accounts.Table, slot uint32, address protocol.Address, decoder *codec.Codec, target *protocol.Authorization,
+) (open openAuthorization) {
 	index, isFound := table.FindAccount(&address)
 	if !isFound {
 		return open
 	}
-	if open.Authorization = protocol.DecodeAuthorization(table.ReadExtension(index).Attachment); open.Authorization != nil {
+	if attachment := table.ReadExtension(index).Attachment; len(attachment) > 0 {
+		_ = decoder.DecodeValue(attachment, target) // Only storeAuthorization writes to a slot.
+		open.Authorization = target
 		open.id = protocol.NewAuthorizationID(table.Shard, slot, table.GetRecord(index).HighestNonce, open.TransactionID)
 		open.slotAddress, open.slotIndex = address, index
 	}
 	return open
 }
 
-func (e *execution) modifyReserve(payer protocol.Address) *protocol.Reserve {
-	return (*protocol.Reserve)(e.accounts.ModifyAttachment(e.accounts.FindOrCreateAccount(new(protocol.ComputeReserveAddress(payer)))))
+func (e *execution) modifyReserve(address protocol.Address) *protocol.Reserve {
+	return (*protocol.Reserve)(e.accounts.ModifyAttachment(e.accounts.FindOrCreateAccount(&address)))
 }
 
 // storeAuthorization allocates a new attachment, because decoded references alias the previous one.
 func (e *execution) storeAuthorization(slotIndex uint32, authorization *protocol.Authorization) {
-	e.attachmentBuffer = codec.Append(e.attachmentBuffer[:0], authorization)
-	*e.accounts.ModifyAttachment(slotIndex) = bytes.Clone(e.attachmentBuffer)
+	e.coder.Reset(e.attachmentBuffer[:0])
+	authorization.Code(&e.coder)
+	e.attachmentBuffer = e.coder.Buffer()
+	e.accounts.SetAttachment(slotIndex, bytes.Clone(e.attachmentBuffer))
 }
 
 // applyAuthorize executes KindAuthorize, and completes debit. The caller takes a hold's amount from the balance.
 func (e *execution) applyAuthorize(transaction *protocol.Transaction, debit *protocol.Receipt) protocol.RejectionReason {
-	created, blockTime := &protocol.Authorization{Payer: transaction.Sender, TransactionID: transaction.ID}, e.version.Header.Time
-	_ = codec.Decode(transaction.Payload, &created.AuthorizationTerms) // Validate has decoded the same bytes.
+	created, blockTime := &e.authorization, e.version.Header.Time
+	*created = protocol.Authorization{Payer: transaction.Sender, TransactionID: transaction.ID}
+	_ = e.coder.DecodeValue(transaction.Payload, &created.AuthorizationTerms) // Validate has decoded the same bytes.
 	if created.ExpiresAt <= blockTime || created.ExpiresAt > blockTime.Add(created.GetMaxLifetime()) {
 		return protocol.ReasonAuthorizationExpiry
 	}
 	slot, isFound := slotindex.FindFreeSlot(e.accounts)
-	reserve := protocol.Reserve(e.accounts.ReadAttachment(new(protocol.ComputeReserveAddress(created.Payer))))
-	if !isFound || reserve.CountSlots() >= protocol.MaxOpenAuthorizations {
+	reserveAddress := protocol.ComputeReserveAddress(created.Payer)
+	if !isFound || protocol.Reserve(e.accounts.ReadAttachment(&reserveAddress)).CountSlots() >= protocol.MaxOpenAuthorizations {
 		return protocol.ReasonAuthorizationLimit
 	}
 	if created.StartsAt == 0 {
@@ -63,7 +70,7 @@ func (e *execution) applyAuthorize(transaction *protocol.Transaction, debit *pro
 	id := protocol.NewAuthorizationID(e.accounts.Shard, slot, e.accounts.GetRecord(slotIndex).HighestNonce, transaction.ID)
 	debit.OutboxIndex = id.GetPosition()
 	e.storeAuthorization(slotIndex, created)
-	e.modifyReserve(created.Payer).InsertSlot(slot, created.GetHeldAmount())
+	e.modifyReserve(reserveAddress).InsertSlot(slot, created.GetHeldAmount())
 	slotindex.SetEntry(e.accounts, slot, slotindex.Entry{IsFull: true, ExpiresAt: created.ExpiresAt})
 	return protocol.ReasonNone
 }
@@ -72,7 +79,7 @@ func (e *execution) applyAuthorize(transaction *protocol.Transaction, debit *pro
 func (e *execution) applyRelease(transaction *protocol.Transaction) protocol.RejectionReason {
 	var id protocol.AuthorizationID
 	_ = codec.Decode(transaction.Payload, &id) // Validate has decoded the same bytes.
-	open := readSlot(e.accounts, id.Slot, id.ComputeAddress())
+	open := readSlot(e.accounts, id.Slot, id.ComputeAddress(), &e.coder, &e.authorization)
 	switch {
 	case open.Authorization == nil || open.id != id || open.Payer != transaction.Sender:
 		return protocol.ReasonAuthorizationClosed
@@ -85,7 +92,7 @@ func (e *execution) applyRelease(transaction *protocol.Transaction) protocol.Rej
 
 // applyEffect closes the authorization without a capture.
 func (a *openAuthorization) applyEffect(e *execution) {
-	reserve := e.modifyReserve(a.Payer)
+	reserve := e.modifyReserve(protocol.ComputeReserveAddress(a.Payer))
 	e.unreserveAmount(a, *reserve, a.GetHeldAmount(), protocol.KindRelease)
 	e.freeSlot(a, reserve)
 }
@@ -104,7 +111,7 @@ func (e *execution) unreserveAmount(
 // freeSlot deletes open, and voids the nonces of the captures that it has not had.
 func (e *execution) freeSlot(open *openAuthorization, reserve *protocol.Reserve) {
 	reserve.RemoveSlot(open.id.Slot)
-	*e.accounts.ModifyAttachment(open.slotIndex) = nil
+	e.accounts.SetAttachment(open.slotIndex, nil)
 	slot := e.accounts.ModifyRecord(open.slotIndex)
 	voided := protocol.NonceRange{First: slot.HighestNonce + 1, Last: open.id.GetClosingNonce()}
 	slot.HighestNonce = voided.Last
@@ -120,14 +127,7 @@ func (e *execution) expireAuthorizations() {
 			return
 		}
 		e.extendRound(1)
-		open := readSlot(e.accounts, slot, protocol.ComputeSlotAddress(e.accounts.Shard, slot))
+		open := readSlot(e.accounts, slot, protocol.ComputeSlotAddress(e.accounts.Shard, slot), &e.coder, &e.authorization)
 		open.applyEffect(e)
 	}
-}
-
-// readTermsReference returns the reference of a valid KindAuthorize, which its rejection has too.
-func readTermsReference(transaction *protocol.Transaction) []byte {
-	var terms protocol.AuthorizationTerms
-	_ = codec.Decode(transaction.Payload, &terms)
-	return terms.Reference
 }

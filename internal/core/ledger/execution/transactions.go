@@ -48,6 +48,7 @@ func (e *execution) executeRound(candidates []*protocol.Transaction, candidateCo
 	for position, transaction := range candidates {
 		if position%prefetch.BatchSize == 0 {
 			e.prefetchTransactions(candidates, position)
+			e.prefetchAuthorizations(selectBatch(candidates, position, 0))
 		}
 		e.applyHints(transaction, position)
 		if transaction.Kind == protocol.KindOrder && !hasVerifiedOrders {
@@ -125,7 +126,7 @@ func describeDebit(debit *protocol.Receipt, transaction *protocol.Transaction, n
 	if transaction.Kind.HasReference() {
 		debit.Reference = transaction.Payload
 	} else if transaction.Kind == protocol.KindAuthorize {
-		debit.Reference = readTermsReference(transaction)
+		debit.Reference = protocol.ReadTermsReference(transaction.Payload)
 	}
 }
 

@@ -63,6 +63,8 @@ type Extension struct {
 	UnusedNonces nonceset.Set
 	Controls     *protocol.Controls
 	Attachment   []byte
+	// OwnsAttachment is set once the round that has allocated the extension can write to the bytes of Attachment.
+	OwnsAttachment bool
 	// Weight is the result of ComputeWeight at the end of the round that last modified the extension.
 	Weight int
 }
@@ -70,7 +72,7 @@ type Extension struct {
 // ComputeWeight returns the number of records that take as much memory as e. The memory limits count records, and a sender
 // chooses the size of its extension.
 func (e *Extension) ComputeWeight() int {
-	const recordBytes, extensionBytes, pageBytes, groupBytes, rangeBytes, controlsBytes = 256, 192, 96, 80, 16, 96
+	const recordBytes, extensionBytes, pageBytes, groupBytes, rangeBytes, controlsBytes = 256, 208, 96, 80, 16, 96
 	byteCount := extensionBytes + len(e.Attachment) + pageBytes*len(e.UnusedNonces.Pages) + rangeBytes*e.UnusedNonces.CountRanges()
 	for index := range e.UnusedNonces.Pages {
 		byteCount += groupBytes * len(e.UnusedNonces.Pages[index].Groups)
