@@ -3,7 +3,6 @@ package accounts
 import (
 	"slices"
 
-	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
 )
@@ -14,7 +13,7 @@ func (t *Table) ReadAttachment(address *protocol.Address) []byte {
 	if !isFound {
 		return nil
 	}
-	*t.getGuess(address) = index // A modification usually follows.
+	t.SetGuess(address, index) // A modification usually follows.
 	return t.ReadExtension(index).Attachment
 }
 
@@ -32,23 +31,4 @@ func (t *Table) ModifyAttachment(index uint32) *[]byte {
 		t.SetAttachment(index, slices.Clone(extended.Attachment))
 	}
 	return &extended.Attachment
-}
-
-// GuessAttachment returns the attachment of the record at GuessIndex.
-func (t *Table) GuessAttachment(address *protocol.Address) []byte {
-	if index := t.GuessIndex(address); int(index) < t.Size && t.Pages[index/pageLength] != nil {
-		return t.ReadExtension(index).Attachment
-	}
-	return nil
-}
-
-// PrefetchAttachments follows PrepareLookups for at most 2*prefetch.BatchSize addresses.
-func (t *Table) PrefetchAttachments(addresses []*protocol.Address) {
-	indexes := make([]uint32, 0, 2*prefetch.BatchSize)
-	for _, address := range addresses {
-		if index := t.GuessIndex(address); int(index) < t.Size && t.Pages[index/pageLength] != nil {
-			indexes = append(indexes, index)
-		}
-	}
-	t.PrefetchExtensions(indexes)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
 	"github.com/nalora/nalora/internal/core/ledger/parallel"
+	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
 	"github.com/nalora/nalora/internal/core/ledger/staking"
 	"github.com/nalora/nalora/protocol"
@@ -36,9 +37,10 @@ type execution struct {
 	examinedOrderCount int
 	captureLegCount    int
 	// The remaining fields are memory that each authorization reuses.
-	attachmentBuffer []byte
-	authorization    protocol.Authorization
-	coder            codec.Codec
+	prefetchedAddresses [2 * prefetch.BatchSize]protocol.Address
+	attachmentBuffer    []byte
+	authorization       protocol.Authorization
+	coder               codec.Codec
 }
 
 func (x *Executor) newExecution(parent *Version, blockTime protocol.Timestamp, candidates *protocol.Body, maxCoreCount int) *execution {

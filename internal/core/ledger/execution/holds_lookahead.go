@@ -5,35 +5,31 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// prefetchAuthorizations loads the slots, payers and reserves of a batch whose senders prefetchTransactions has prepared. Each
-// depends on the previous one, which makes up to 14 dependent cache misses for one capture.
-func (e *execution) prefetchAuthorizations(batch []*protocol.Transaction) {
-	hasAny := false
-	for _, transaction := range batch {
-		hasAny = hasAny || transaction.Kind >= protocol.KindAuthorize
+// prefetchAuthorizations loads the slots, payers and reserves of a batch, given the hints of its senders and recipients. Each
+// depends on the previous one, which makes up to 12 dependent cache misses for one capture.
+func (e *execution) prefetchAuthorizations(batch []*protocol.Transaction, parties []uint32) {
+	selected, senders := make([]*protocol.Transaction, 0, prefetch.BatchSize), make([]uint32, 0, prefetch.BatchSize)
+	for position, transaction := range batch {
+		if transaction.Kind >= protocol.KindAuthorize {
+			selected, senders = append(selected, transaction), append(senders, parties[2*position])
+		}
 	}
-	if !hasAny {
+	if len(selected) == 0 {
 		return
 	}
-	var payers, reserves [prefetch.BatchSize]protocol.Address
-	addresses := make([]*protocol.Address, 0, 2*prefetch.BatchSize)
-	for _, transaction := range batch {
-		if transaction.Kind == protocol.KindCapture {
-			addresses = append(addresses, &transaction.Sender)
+	e.accounts.PrefetchExtensions(senders)
+	addresses, hints := make([]*protocol.Address, 0, 2*prefetch.BatchSize), make([]uint32, 2*prefetch.BatchSize)[:2*len(selected)]
+	for position, transaction := range selected {
+		payer, reserve := &e.prefetchedAddresses[2*position], &e.prefetchedAddresses[2*position+1]
+		if *payer = transaction.Sender; transaction.Kind == protocol.KindCapture {
+			*payer = protocol.ReadPayer(e.accounts.ReadExtension(senders[position]).Attachment)
 		}
+		*reserve, addresses = protocol.ComputeReserveAddress(*payer), append(addresses, payer, reserve)
 	}
-	e.accounts.PrefetchAttachments(addresses)
-	addresses = addresses[:0]
-	for position, transaction := range batch {
-		if payers[position] = transaction.Sender; transaction.Kind == protocol.KindCapture {
-			payers[position] = protocol.ReadPayer(e.accounts.GuessAttachment(&transaction.Sender))
-		}
-		if transaction.Kind >= protocol.KindAuthorize {
-			reserves[position] = protocol.ComputeReserveAddress(payers[position])
-			addresses = append(addresses, &payers[position], &reserves[position])
-		}
+	e.accounts.GuessIndexes(hints, addresses)
+	e.accounts.PrefetchRecords(hints)
+	e.accounts.PrefetchExtensions(hints)
+	for position, address := range addresses {
+		e.accounts.SetGuess(address, hints[position])
 	}
-	e.accounts.PrefetchSlots(addresses)
-	e.accounts.PrepareLookups(addresses)
-	e.accounts.PrefetchAttachments(addresses)
 }

@@ -48,7 +48,7 @@ func (e *execution) executeRound(candidates []*protocol.Transaction, candidateCo
 	for position, transaction := range candidates {
 		if position%prefetch.BatchSize == 0 {
 			e.prefetchTransactions(candidates, position)
-			e.prefetchAuthorizations(selectBatch(candidates, position, 0))
+			e.prefetchAuthorizations(selectBatch(candidates, position, 0), e.lookahead.parties[2*position:])
 		}
 		e.applyHints(transaction, position)
 		if transaction.Kind == protocol.KindOrder && !hasVerifiedOrders {
