@@ -61,7 +61,9 @@ func buildHoldLoad(b *testing.B) *capacityLoad {
 			keyCounts[payer]++
 		}
 		transactions := make([]*protocol.Transaction, len(contents))
-		parallel.RunIndexes(8, len(contents), func(index int) { transactions[index] = contents[index].Sign(network.FindKey(contents[index].Key)) })
+		parallel.RunIndexes(8, len(contents), func(index int) {
+			transactions[index] = contents[index].Sign(network.FindKey(contents[index].Key))
+		})
 		result, err := state.Execute(state.Head().Header.Time+1, &protocol.Body{Transactions: transactions})
 		require.NoError(b, err)
 		require.Empty(b, result.Skipped)
