@@ -31,6 +31,9 @@ type Config struct {
 	Executor        peer.Executor
 	Logger          *slog.Logger
 
+	// LowPriority runs the work that must not delay a vote, after YieldExecution. It defaults to Executor.
+	LowPriority peer.Executor
+
 	Limits Limits
 	// CheckpointStagger, from 0 to 1, starts each checkpoint up to a quarter of its interval early. If the
 	// members of a committee use different values, few write checkpoints at the same time.

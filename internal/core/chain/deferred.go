@@ -34,6 +34,11 @@ type deferredQueue struct {
 	task
 	headers []*protocol.CertifiedHeader // In order of height.
 	window  pacing.Window
+	since   time.Time     // When DeferFinalization last found headers empty.
+	closing *pendingBlock // The newest closing block that headers has named, or nil.
+	// restartHeight is that of the highest block with a restart notice that this process has appended.
+	restartHeight uint64
+	listeners     []func(now time.Time, batchIDs [][]protocol.Hash)
 }
 
 // GetDeferredTip returns the newest finalization that waits for execution, or nil. Every block up to it is stored.
@@ -72,20 +77,36 @@ func (c *Chain) DeferFinalization(now time.Time, certificate *protocol.Certifica
 	if isNew, err := c.checkFinalization(certificate, cmp.Or(c.GetDeferredTip(), c.Tip())); !isNew || err != nil {
 		return err
 	}
-	certified, err := c.linkFinalization(certificate)
+	certified, path, err := c.linkFinalization(certificate)
 	if err != nil {
 		return err
 	}
 	if _, err := c.store.BlockLog.Append(&blockstore.DeferredRecord{CertifiedHeader: *certified}); err != nil {
 		return err
 	}
-	c.deferred.headers = append(c.deferred.headers, certified)
+	if len(c.deferred.headers) == 0 {
+		c.deferred.since = now
+	}
+	c.queueFinalization(certified)
+	batchIDs := make([][]protocol.Hash, len(path))
+	for index, pending := range path {
+		batchIDs[index] = pending.batchIDs
+	}
+	for _, listener := range c.deferred.listeners {
+		listener(now, batchIDs)
+	}
 	c.advanceDeferred(now)
 	return nil
 }
 
-// linkFinalization returns certificate with its header, if stored blocks of one epoch lead to that from the newest finalization.
-func (c *Chain) linkFinalization(certificate *protocol.Certificate) (*protocol.CertifiedHeader, error) {
+func (c *Chain) queueFinalization(certified *protocol.CertifiedHeader) {
+	if c.deferred.headers = append(c.deferred.headers, certified); certified.Header.IsClosing() {
+		c.deferred.closing = c.pending[certified.Certificate.Vote.HeaderHash]
+	}
+}
+
+// linkFinalization returns certificate with its header, and the stored blocks of one epoch that lead to it from the newest finalization.
+func (c *Chain) linkFinalization(certificate *protocol.Certificate) (*protocol.CertifiedHeader, []*pendingBlock, error) {
 	base, baseHash := &c.GetCommitted().Header, c.GetCommitted().Hash
 	if tip := c.GetDeferredTip(); tip != nil {
 		base, baseHash = &tip.Header, tip.Certificate.Vote.HeaderHash
@@ -93,13 +114,13 @@ func (c *Chain) linkFinalization(certificate *protocol.Certificate) (*protocol.C
 	path, err := c.findPathFrom(baseHash, base.Height, certificate.Vote.HeaderHash)
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, nil, err
 	case len(path) == 0:
-		return nil, fmt.Errorf("%w: block %s is already final", ErrConflict, baseHash)
+		return nil, nil, fmt.Errorf("%w: block %s is already final", ErrConflict, baseHash)
 	case path[0].header.Epoch != certificate.Vote.Epoch:
-		return nil, fmt.Errorf("%w: the finalization that closes epoch %d is missing", ErrUnavailable, path[0].header.Epoch)
+		return nil, nil, fmt.Errorf("%w: the finalization that closes epoch %d is missing", ErrUnavailable, path[0].header.Epoch)
 	}
-	return &protocol.CertifiedHeader{Header: path[len(path)-1].header, Certificate: *certificate}, nil
+	return &protocol.CertifiedHeader{Header: path[len(path)-1].header, Certificate: *certificate}, path, nil
 }
 
 // recoverDeferred repeats the effect of a blockstore.DeferredRecord.
@@ -110,8 +131,8 @@ func (c *Chain) recoverDeferred(position store.Position, encoded []byte) error {
 	}
 	// A scan that continues after damage can mistake the content of a block for records. Sync supplies the finalization again.
 	if !c.unlinked.isLogDamaged {
-		if certified, err := c.linkFinalization(&record.Certificate); err == nil {
-			c.deferred.headers = append(c.deferred.headers, certified)
+		if certified, _, err := c.linkFinalization(&record.Certificate); err == nil {
+			c.queueFinalization(certified)
 		}
 	}
 	return nil
@@ -140,7 +161,8 @@ func (c *Chain) selectStep(stepBytes uint64) *protocol.CertifiedHeader {
 	return selected
 }
 
-// advanceDeferred starts the next step. It reads and decodes the blocks off the loop, and executes them on it.
+// advanceDeferred starts the next step. It reads and decodes the blocks off the loop, and executes them on it
+// unless the execution yields.
 func (c *Chain) advanceDeferred(now time.Time) {
 	q := &c.deferred
 	if len(q.headers) == 0 || !q.isIdle(now) || c.checkPinnedRecords() != nil || c.checkNoForgery() != nil {
@@ -155,7 +177,7 @@ func (c *Chain) advanceDeferred(now time.Time) {
 		positions[index] = pending.position
 	}
 	q.isRunning = true
-	c.startJob(func() error {
+	c.startJobOn(c.selectExecutor(now), func() error {
 		parallel.RunIndexes(c.config.CoreCount, len(positions), func(index int) {
 			if block := new(protocol.Block); c.store.BlockLog.Decode(positions[index], block) == nil { // So does loadBlock.
 				blocks[index] = block
@@ -166,14 +188,22 @@ func (c *Chain) advanceDeferred(now time.Time) {
 		for index, pending := range path {
 			pending.block = cmp.Or(pending.block, blocks[index])
 		}
-		err := c.finalizeNow(now, &step.Certificate)
-		if q.isRunning = false; err != nil {
-			q.nextAt = now.Add(retryInterval)
+		if c.isYielding(now) {
+			c.replayOffLoop(now, step)
+		} else {
+			c.finishDeferredStep(now, step, c.finalizeNow(now, &step.Certificate))
 		}
-		if err != nil && !errors.Is(err, store.ErrBufferFull) {
-			c.config.Logger.Warn("cannot execute the stored blocks; sync will fetch them", "height", step.Header.Height, "error", err)
-			q.headers = nil
-		}
-		c.Maintain(now)
 	})
+}
+
+func (c *Chain) finishDeferredStep(now time.Time, step *protocol.CertifiedHeader, err error) {
+	q := &c.deferred
+	if q.isRunning = false; err != nil {
+		q.nextAt = now.Add(retryInterval)
+	}
+	if err != nil && !errors.Is(err, store.ErrBufferFull) {
+		c.config.Logger.Warn("cannot execute the stored blocks; sync will fetch them", "height", step.Header.Height, "error", err)
+		q.headers = nil
+	}
+	c.Maintain(now)
 }

@@ -14,10 +14,10 @@ import (
 
 // Finalize commits the block that certificate names, and its ancestors. The caller has verified the
 // certificate. Finalize does nothing if the tip's certificate is for the same or a later view. While a finalization is deferred,
-// or a block of ImportCertified must wait for a checkpoint, it is DeferFinalization.
+// a block of StoreBlock is not executed, or one of ImportCertified must wait for a checkpoint, it is DeferFinalization.
 func (c *Chain) Finalize(now time.Time, certificate *protocol.Certificate) error {
 	pending := c.pending[certificate.Vote.HeaderHash]
-	if c.GetDeferredTip() != nil || (pending != nil && pending.isUnchecked && c.checkPinnedRecords() != nil) {
+	if c.GetDeferredTip() != nil || c.offLoop.isRunning || (pending != nil && c.shouldDefer(pending)) {
 		return c.DeferFinalization(now, certificate)
 	}
 	return c.finalizeNow(now, certificate)
@@ -116,12 +116,20 @@ func (c *Chain) executeAndCommit(
 	return results, err
 }
 
-func (c *Chain) replayPending(unexecuted []*pendingBlock, replayRun runReplayer) (_ []*ledger.Result, err error) {
-	blocks := make([]*protocol.Block, len(unexecuted))
-	for index, pending := range unexecuted {
+func (c *Chain) loadBlocks(path []*pendingBlock) (_ []*protocol.Block, err error) {
+	blocks := make([]*protocol.Block, len(path))
+	for index, pending := range path {
 		if blocks[index], err = c.loadBlock(pending); err != nil {
 			return nil, err
 		}
+	}
+	return blocks, nil
+}
+
+func (c *Chain) replayPending(unexecuted []*pendingBlock, replayRun runReplayer) ([]*ledger.Result, error) {
+	blocks, err := c.loadBlocks(unexecuted)
+	if err != nil {
+		return nil, err
 	}
 	results, err := replayRun(blocks)
 	if last := unexecuted[len(unexecuted)-1]; err != nil {

@@ -69,7 +69,9 @@ func (c *Chain) Tick(now time.Time) time.Time {
 // Maintain starts the background jobs that are due. The chain calls it after each finalization and each job.
 func (c *Chain) Maintain(now time.Time) {
 	c.advanceExpiryClock(now)
-	c.startFlush(now)
+	if c.startFlush(now); c.offLoop.isRunning {
+		return
+	}
 	c.startEviction(now)
 	c.limitResidents()
 	c.advancePreload(now)

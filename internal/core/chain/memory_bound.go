@@ -80,6 +80,9 @@ func (c *Chain) isCheckpointUrgent() bool {
 
 // checkPinnedRecords fails while the checkpoints must catch up before another block.
 func (c *Chain) checkPinnedRecords() error {
+	if c.offLoop.isRunning { // The next step checks it.
+		return nil
+	}
 	if count, limit := c.countPinnedRecords(), c.getPinnedLimit(); count > limit {
 		return fmt.Errorf("%w: %d account records wait for it, the limit is %d", ErrCheckpointBehind, count, limit)
 	}

@@ -105,7 +105,7 @@ func (c *Chain) startSignatureCheck(now time.Time) {
 	}
 	var checkedEnd, forgedHeight uint64
 	s.isRunning = true
-	c.startJob(func() (err error) {
+	c.startJobOn(c.selectExecutor(now), func() (err error) {
 		checkedEnd, forgedHeight, err = c.verifyBlocks(heights)
 		return err
 	}, func(doneAt time.Time, err error) {

@@ -162,6 +162,9 @@ func (c *Chain) selectSnapshot(now time.Time, minHeight uint64) *servedSnapshot 
 			return newest
 		}
 	}
+	if c.offLoop.isRunning {
+		return nil
+	}
 	taken := &servedSnapshot{
 		View: current, id: c.reserveID(), state: c.state.Snapshot(), createdAt: now, requests: map[peer.ID]PartRequest{},
 	}

@@ -20,22 +20,24 @@ const (
 // testChain is an Application. A payload is a block time, which is odd for a block without work,
 // and fetching copies from the source's memory.
 type testChain struct {
-	node           *testNode
-	headers        map[protocol.Hash]*protocol.Header
-	tip            Tip
-	executedAt     time.Time
-	catchUpSources []peer.ID
-	fetchedHolders []peer.ID // Of the last FetchBlock.
-	executionCount int
-	blockSyncCount int
-	mirrorCount    int
-	servedAt       time.Time     // When the last block with work was committed.
-	undeliveredAt  time.Time     // Unless zero, work that no block serves is waiting since then.
-	proposalDelay  time.Duration // Added to testBlockInterval.
-	isCensoring    bool          // Its blocks hold no work.
-	isFetching     bool
-	isStuck        bool // BuildProposal never succeeds.
-	buildPayload   func() []byte
+	node               *testNode
+	headers            map[protocol.Hash]*protocol.Header
+	tip                Tip
+	executedAt         time.Time
+	catchUpSources     []peer.ID
+	fetchedHolders     []peer.ID // Of the last FetchBlock.
+	executionCount     int
+	storedCount        int
+	storedForVoteCount int
+	blockSyncCount     int
+	mirrorCount        int
+	servedAt           time.Time     // When the last block with work was committed.
+	undeliveredAt      time.Time     // Unless zero, work that no block serves is waiting since then.
+	proposalDelay      time.Duration // Added to testBlockInterval.
+	isCensoring        bool          // Its blocks hold no work.
+	isFetching         bool
+	isStuck            bool // BuildProposal never succeeds.
+	buildPayload       func() []byte
 }
 
 func newTestChain(node *testNode) testChain {
@@ -164,11 +166,25 @@ func (h *testChain) ExecuteProposal(now time.Time, _ peer.ID, parentHash protoco
 	h.headers[protocol.HashValue(header)], h.executedAt = header, now
 	h.executionCount++
 	execution := Execution{Header: header, Workload: Workload{VerificationTime: c.blockCost}}
-	execution.FillShare = c.fillShare
+	execution.FillShare, execution.EncodeDetails = c.fillShare, func() []byte { return nil }
 	if holdsWork(header) {
 		execution.ExecutedShare = 1
 	}
 	return execution, nil
+}
+
+func (h *testChain) StoreProposal(_ time.Time, _ peer.ID, _ []byte, result *Result, isVoting bool) error {
+	if !h.node.cluster.storesProposals {
+		return errors.New("storesProposals is false")
+	}
+	if h.headers[result.Header.ParentHash] == nil {
+		return ErrNotReady
+	}
+	h.headers[protocol.HashValue(&result.Header)] = &result.Header
+	if h.storedCount++; isVoting {
+		h.storedForVoteCount++
+	}
+	return nil
 }
 
 func holdsWork(header *protocol.Header) bool { return header.Time%2 == 0 }

@@ -5,7 +5,8 @@ const MaxProposalBytes = 24 << 20
 
 // Bounds on memory and work.
 const (
-	viewWindow                = 16 // Votes and proposals further from the current view are dropped.
+	viewWindow                = 16 // Votes further from the current view are dropped.
+	maxQueuedProposals        = 64 // Together they have at most viewWindow times MaxProposalBytes.
 	maxResponseCertificates   = 64
 	maxMessageCertificates    = maxResponseCertificates + 1
 	maxMessageVotes           = 2

@@ -27,6 +27,21 @@ func (e *Engine) handleOtherEpoch(from peer.ID, message *Message, byteCount int)
 	}
 }
 
+// HasNextEpochStarted reports whether members of next, the committee of the next epoch, have sent messages of that epoch with a third
+// of its stake. An honest member has then committed the closing block, and can serve it to those that lack its finalization.
+func (e *Engine) HasNextEpochStarted(next *protocol.Committee) bool {
+	var stake uint64
+	for index, id := range next.Directory.NodeKeys {
+		isFromMember := func(early earlyMessage) bool {
+			return early.from == id && early.message.Sender.Epoch == next.Document.Epoch
+		}
+		if slices.ContainsFunc(e.earlyMessages.messages, isFromMember) {
+			stake += next.Document.Members[index].Stake
+		}
+	}
+	return protocol.IntersectsQuorums(stake, next.Document.SumStake())
+}
+
 type earlyMessage struct {
 	from      peer.ID
 	message   *Message

@@ -42,9 +42,9 @@ func (r *recycler) takeStorage(byteCount int) *protocol.TransactionStorage {
 	return new(protocol.TransactionStorage)
 }
 
-// retireEntry takes a batch that has left the pool. A signature check can still read one that is not valid yet.
+// retireEntry takes a batch that has left the pool. A running signature check can still read it.
 func (r *recycler) retireEntry(consumed *entry) {
-	if consumed.storage != nil && consumed.state == stateValid && len(r.retired) < maxRetiredEntries {
+	if consumed.storage != nil && consumed.state != stateVerifying && len(r.retired) < maxRetiredEntries {
 		r.retired = append(r.retired, consumed)
 	}
 }

@@ -21,6 +21,7 @@ func (p *Pool) HasUnverified(body *protocol.Body) bool {
 // ResolveUnverified returns the transactions of the batches with ids, in order, or *MissingBatchesError. It starts no signature check.
 func (p *Pool) ResolveUnverified(now time.Time, ids []protocol.Hash) (transactions []*protocol.Transaction, _ error) {
 	p.decodeRequired(now, ids)
+	p.verifier.required = nil
 	var missingIDs []protocol.Hash
 	cost := 0
 	for _, id := range ids {

@@ -15,9 +15,16 @@ type verifierState struct {
 	servedCost int
 	// timePerTransaction is that of the last job of at least verifierJobTransactions, or 0.
 	timePerTransaction time.Duration
+	overrunAt          time.Time // When the newest job takes too long. It is zero once a job has ended before that.
+	lastJobTime        time.Duration
 }
 
 func isUnverified(queued *entry) bool { return queued.state == stateUnverified }
+
+// isAwaitingVerification is isUnverified for an entry that may have left the pool, and whose memory may have been reused.
+func isAwaitingVerification(required *entry) bool {
+	return isUnverified(required) && len(required.sources) > 0
+}
 
 // HasVerificationBacklog reports whether most gateways with batches have unverified ones, which together fill a signature check.
 func (p *Pool) HasVerificationBacklog() bool {
@@ -43,7 +50,7 @@ func (p *Pool) HasVerificationBacklog() bool {
 // sources that has had the least cost verified.
 func (p *Pool) takeUnverified(sources []*source) (taken *entry) {
 	verifier := &p.verifier
-	if index := slices.IndexFunc(verifier.required, isUnverified); index >= 0 {
+	if index := slices.IndexFunc(verifier.required, isAwaitingVerification); index >= 0 {
 		taken, verifier.required = verifier.required[index], verifier.required[index+1:]
 		return taken
 	}
@@ -63,7 +70,14 @@ func (p *Pool) takeUnverified(sources []*source) (taken *entry) {
 }
 
 // StartVerifiers starts the signature checks of all waiting batches, as far as Config.VerifierCount permits.
-func (p *Pool) StartVerifiers(now time.Time) { p.startJobs(now, p.sources) }
+// After SetStoring, it starts only those that are required.
+func (p *Pool) StartVerifiers(now time.Time) {
+	if p.isStoring && !p.isLeading {
+		p.startJobs(now, nil)
+	} else {
+		p.startJobs(now, p.sources)
+	}
+}
 
 // startJobs is StartVerifiers for the batches of sources and of the newest proposal.
 func (p *Pool) startJobs(startedAt time.Time, sources []*source) {
@@ -82,9 +96,13 @@ func (p *Pool) startJobs(startedAt time.Time, sources []*source) {
 			return
 		}
 		p.verifier.activeJobCount++
+		p.verifier.overrunAt = startedAt.Add(maxVerificationDelay * time.Duration(1+transactionCount/(2*verifierJobTransactions)))
 		var invalidIndexes []int
 		p.config.Executor.Go(func() { invalidIndexes = findInvalidSignatures(job) }, func(now time.Time) {
 			p.verifier.activeJobCount--
+			if p.verifier.lastJobTime = now.Sub(startedAt); now.Before(p.verifier.overrunAt) {
+				p.verifier.overrunAt = time.Time{}
+			}
 			timePerTransaction := now.Sub(startedAt) / time.Duration(transactionCount)
 			for _, verified := range job {
 				verified.verificationTime = timePerTransaction * time.Duration(len(verified.transactions))

@@ -2,9 +2,11 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/chain/outbox"
 	"github.com/nalora/nalora/internal/core/consensus"
 	"github.com/nalora/nalora/internal/core/ledger"
@@ -86,7 +88,9 @@ func (r *Replica) checkOwnRecord(head *ledger.Version, shard protocol.ShardID) e
 func (a *application) checkParent(now time.Time, parentHash protocol.Hash, parent *protocol.Header) error {
 	a.parentErr = nil
 	for _, shard := range a.checker.ListRestartedShards(parent.Time) {
-		if err := a.chain.MoveHead(parentHash); err != nil {
+		if err := a.chain.MoveHead(parentHash); errors.Is(err, chain.ErrExecutionBehind) {
+			return consensus.ErrNotReady
+		} else if err != nil {
 			return err
 		}
 		a.parentErr = cmp.Or(a.parentErr, a.requireOwnRecord(now, a.chain.State().Head(), shard))

@@ -70,7 +70,7 @@ func (e *earlyExecutor) recordDuration(now time.Time) {
 // advanceEarlyProposal runs at the end of each Tick.
 func (a *application) advanceEarlyProposal(now time.Time, status *consensus.Status) (tickAt time.Time) {
 	early, head := &a.early, a.chain.State().Head()
-	if status.VotedHash != head.Hash || head.Header.IsClosing() || consensus.IsFirstView(status.View) {
+	if status.VotedHash != head.Hash || head.Header.IsClosing() || consensus.IsFirstView(status.View) || status.IsShortOfCPU {
 		return time.Time{}
 	}
 	if early.votedHash != head.Hash {

@@ -49,6 +49,7 @@ type fetcher struct {
 	entries                                   entryFetch
 	// blocksAllowedAt is the earliest time of the next request for a block.
 	blocksAllowedAt time.Time
+	isShortOfCPU    bool     // From consensus.Status.
 	orphans         []orphan // Ordered from newest to oldest.
 	recentBlocks    []orphan // The newest finalized blocks, oldest first.
 	// replyBudgets holds the peers that have been served recently.
@@ -68,6 +69,14 @@ func newFetcher(r *Replica) fetcher {
 		replyBudgets:    map[peer.ID]*rate.Limiter{},
 		sharedBudget:    rate.NewLimiter(replyBytesPerSecond-reservedBytesPerSecond, replyBurstBytes),
 	}
+}
+
+// getFetchDelay is longer for a validator that is short of CPU time, whose own input may still hold what it lacks.
+func (f *fetcher) getFetchDelay() time.Duration {
+	if f.isShortOfCPU {
+		return 2 * retry.MinTimeout
+	}
+	return fetchDelay
 }
 
 func (f *fetcher) send(to peer.ID, message *FetchMessage) {

@@ -27,7 +27,7 @@ func (f *fetcher) requireBatches(now time.Time, leader peer.ID, ids []protocol.H
 	for index, id := range ids {
 		state := f.batches[id]
 		if state == nil || state.leader != leader {
-			state = &batchFetch{missingItem: newMissingItem(now.Add(fetchDelay)), leader: leader}
+			state = &batchFetch{missingItem: newMissingItem(now.Add(f.getFetchDelay())), leader: leader}
 			f.batches[id] = state
 		}
 		state.requiredAt = now

@@ -18,8 +18,11 @@ func countBlockSize(block *protocol.Block) int {
 
 // FetchBlock implements consensus.Application. It waits neither for proposals nor for sync, since faulty members can prolong both.
 func (a *application) FetchBlock(now time.Time, hash protocol.Hash, holders []peer.ID) (isHeld bool) {
-	f, committed := &a.fetcher, a.chain.State().Committed()
-	for hash != committed.Hash {
+	f, finalHash := &a.fetcher, a.chain.GetCommitted().Hash
+	if deferred := a.chain.GetDeferredTip(); deferred != nil {
+		finalHash = deferred.Certificate.Vote.HeaderHash
+	}
+	for hash != finalHash && hash != a.chain.GetCommitted().Hash {
 		header := f.findHeldBlock(hash)
 		if header == nil {
 			f.requestUrgently(now, hash, holders)

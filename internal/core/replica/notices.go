@@ -105,12 +105,13 @@ func (p *noticePool) listPending() (pending []protocol.Notice) {
 
 // HasOverdueNotice implements consensus.Application.
 func (a *application) HasOverdueNotice() bool {
-	return slices.ContainsFunc(a.notices.entries, func(entry pooledNotice) bool { return entry.resendCount >= overdueNoticeResends })
+	return !a.isExecutionLagging &&
+		slices.ContainsFunc(a.notices.entries, func(entry pooledNotice) bool { return entry.resendCount >= overdueNoticeResends })
 }
 
 // tick resends the notices once per grace period, and returns when it next must.
 func (p *noticePool) tick(now time.Time, status *consensus.Status) time.Time {
-	if len(p.entries) == 0 {
+	if len(p.entries) == 0 || p.application.isExecutionLagging { // The blocks that wait for execution may hold them.
 		return time.Time{}
 	}
 	if now.Sub(p.sentAt) >= status.GracePeriod {

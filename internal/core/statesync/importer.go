@@ -76,8 +76,7 @@ func (s *Syncer) canImport() bool {
 	}
 	// A validator that has reached the tip may have to vote for blocks that it has only stored.
 	isFarAhead := s.chain.CountDeferredBytes() >= s.chain.GetMaxAheadBytes() && (s.config.HasUnverified == nil || !s.follower.hasReachedTip)
-	return !isFarAhead && tip.Header.Height-s.getHeight() < chain.MaxStoredBlocks/2 &&
-		tip.Header.Epoch == s.chain.GetCommitted().Committee.Document.Epoch && !tip.Header.IsClosing()
+	return !isFarAhead && tip.Header.Height-s.getHeight() < chain.MaxStoredBlocks/2 && s.chain.GetStoredCommittee() != nil
 }
 
 // resumeImport continues with a run that has waited for the execution of earlier ones.
@@ -151,9 +150,9 @@ func (s *Syncer) verifyRun(now time.Time, run *queuedRun) {
 	}
 }
 
-// startVerification verifies run against the document of the committed epoch, unless that has started.
+// startVerification verifies run against the document of the next block's epoch, unless that has started. It requires canImport.
 func (s *Syncer) startVerification(run *queuedRun) {
-	document := &s.chain.GetCommitted().Committee.Document
+	document := &s.chain.GetStoredCommittee().Document
 	if run.verification != nil && run.verification.document == document {
 		return
 	}
@@ -177,7 +176,7 @@ func (s *Syncer) finishVerification(now time.Time, run *queuedRun) {
 		return
 	}
 	queue := s.importer.queue
-	if len(queue) > 1 && queue[1].containsHeight(run.getLastHeight()+1) && !run.Last.Certified.Header.IsClosing() {
+	if len(queue) > 1 && queue[1].containsHeight(run.getLastHeight()+1) && !run.Last.Certified.Header.IsClosing() && s.canImport() {
 		s.startVerification(queue[1])
 	}
 	s.finishRun(now, s.applyRun(now, run, run.verification.blocks))
@@ -190,7 +189,9 @@ func (s *Syncer) applyRun(now time.Time, run *queuedRun, blocks []*protocol.Bloc
 	if err := s.chain.ImportRun(&run.Run, blocks, s.config.HasUnverified); err != nil {
 		return err
 	}
-	run.isApplied = true
+	if run.isApplied = true; s.config.HasUnverified != nil && !s.follower.isEnabled && s.follower.hasReachedTip {
+		s.chain.YieldExecution(now) // A member can vote again as soon as it has stored the newest block.
+	}
 	if run.Last.Ancestor != nil {
 		s.importer.provedHeight = run.getLastHeight()
 		return nil

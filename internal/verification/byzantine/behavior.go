@@ -65,6 +65,7 @@ func defineBehavior[T any](name Name, roles Role) definition {
 var definitions = []definition{
 	defineBehavior[demoteLeaders]("demote_leaders", RoleValidator),
 	defineBehavior[censor]("censor", RoleValidator),
+	defineBehavior[forcedStoring]("forced_storing", RoleValidator|RoleGateway),
 	defineBehavior[emptyBlocks]("empty_blocks", RoleValidator),
 	defineBehavior[lateBlocks]("late_blocks", RoleValidator),
 	defineBehavior[partialBlocks]("partial_blocks", RoleValidator),

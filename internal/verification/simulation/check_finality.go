@@ -119,11 +119,18 @@ func (p *process) checkDurability() {
 		tipView = tip.Certificate.Vote.View
 	}
 	status := p.replica.GetStatus(h.getTime())
+	storedEpoch := status.Epoch // The process continues from that epoch once it has executed the deferred blocks.
+	if deferred := stored.GetDeferredTip(); deferred != nil && deferred.Header.IsClosing() {
+		storedEpoch = deferred.Header.Epoch + 1
+	} else if deferred != nil {
+		storedEpoch = deferred.Header.Epoch
+	}
 	for _, vote := range h.newestVotes {
-		if vote.View == 0 || vote.Epoch < status.Epoch || h.disk.wasDamaged {
+		if vote.View == 0 || vote.Epoch < storedEpoch || h.disk.wasDamaged {
 			continue
 		}
-		s.checkFact(TagFinality, vote.Epoch == status.Epoch && (vote.View <= uint64(status.View) || h.isRestartVote(&vote)),
+		s.checkFact(TagFinality, vote.Epoch == storedEpoch &&
+			(status.Epoch < storedEpoch || vote.View <= uint64(status.View) || h.isRestartVote(&vote)),
 			"%s voted in view %d of epoch %d, but restarts in view %d of epoch %d", h, vote.View, vote.Epoch, status.View, status.Epoch)
 		if vote.Kind == protocol.VoteNotarize && (tip == nil || tip.Header.Epoch < vote.Epoch || tipView <= vote.ParentView) {
 			isRestartTip := h.isRestartVote(&vote) && stored.GetCommitted().Hash == vote.HeaderHash

@@ -130,7 +130,8 @@ func (s *shard) isOnline(committee *protocol.Committee, since time.Duration) boo
 	getMember := func(index int) *host { return s.hostsByID[committee.Directory.NodeKeys[index]][0] }
 	isHealthy := func(index int) bool { return getMember(index).isHealthy() && getMember(index).healthySince <= since }
 	lacksIntactDisk := func(index int) bool { return !isHealthy(index) || !getMember(index).disk.isIntact }
-	return hasQuorum(&committee.Document, isHealthy) && !hasQuorum(&committee.Document, lacksIntactDisk)
+	return hasQuorum(&committee.Document, isHealthy) && !hasQuorum(&committee.Document, lacksIntactDisk) &&
+		s.hasFastMajority(committee, since)
 }
 
 // needsToFollow reports whether h is entitled to the chain: the honest gateways, the members and the candidates.

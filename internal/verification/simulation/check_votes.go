@@ -82,6 +82,9 @@ func (p *process) checkMessage(message *consensus.Message) {
 	if len(message.Certificates) == 1 && len(message.Votes) == 0 && message.Proposal == nil && message.ProbeReply == nil {
 		p.injectPublicationFault(&message.Certificates[0].Vote)
 	}
+	if message.Result != nil && message.Result.Majority != nil {
+		s.countEvent("majority")
+	}
 	if len(message.Votes) > 0 || message.Proposal != nil {
 		s.logEvent("%s sends in epoch %d, view %d: %s", h, message.Sender.Epoch, message.Sender.View, messageSummary{message})
 	}

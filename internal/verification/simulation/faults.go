@@ -65,6 +65,9 @@ func (s *shard) startFaults() {
 		}
 		return
 	}
+	if s.plan.seed%slowRunInterval == 2 {
+		s.repeatAtRandom(2*time.Second, s.injectSlowMembers)
+	}
 	s.repeatAtRandom(s.meanFaultGap, func() {
 		// A third of the stake may return with undeclared old logs only while nobody else has restarted.
 		if drawn := drawElement(s.random, faults...); !drawn.restarts || s.profile != profileStall {

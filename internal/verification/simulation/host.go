@@ -48,6 +48,7 @@ type host struct {
 	restartAt time.Duration
 	isRetired bool // Stopped for good.
 	isPaused  bool
+	slow      slowState
 	// dropsProposals loses every message of this host that carries a proposal.
 	dropsProposals bool
 	// impairmentCount counts the active faults under which no promise counts on this host.
@@ -217,6 +218,7 @@ func (p *process) openReplica() (*replica.Replica, error) {
 	return replica.Open(h.getTime(), replica.Config{
 		Chain: chain.Config{
 			FS: fileSystem, Directory: dataDirectory, Genesis: s.genesis, Shard: s.id, Executor: p, Logger: logger,
+			LowPriority:     lowPriorityExecutor{p},
 			LoadAllocations: func() (protocol.AllocationReader, error) { return s.allocations, nil },
 			Limits: chain.Limits{
 				SegmentBytes: segmentBytes, MirrorBytes: s.plan.getMirrorBytes(),
@@ -243,7 +245,7 @@ func (p *process) openReplica() (*replica.Replica, error) {
 		Signer: signer, SignerDirectory: signerDirectory, IsRestored: h.disk.needsRestoredFlag,
 		Upgrades:         p.createUpgradeTracker(),
 		ReadCreationTime: func(string) time.Time { return startTime.Add(h.disk.copiedAt) },
-		Network:          p, Compute: p, Random: random, Logger: logger,
+		Network:          p, Compute: computeExecutor{p}, Random: random, Logger: logger,
 		MaxCatchUpBytes: s.plan.maxCatchUpBytes, Instances: p, RestartOrder: h.restartOrder, AbandonedBranch: h.abandonedBranch,
 		MinEarlyTransactions: s.plan.getMinEarlyTransactions(),
 		OffsiteGateways:      offsiteGateways, OffsiteWait: s.plan.offsiteWait, IsOffsiteGatewayLost: h.isOffsiteGatewayLost,

@@ -170,7 +170,7 @@ var scenarioMutations = map[[2]string]mutation{
 	},
 	{".", "TestVoteLogOfTheEpochAfterAnOrdersClosingBlockDoesNotStopTheShard"}: {
 		name: "order of a closing block ignored", path: "internal/core/replica/application.go",
-		original: "a.checker.FindClosingOrderView(certified)", replacement: "0",
+		original: "a.checker.FindClosingOrderView(tip.Certified)", replacement: "0",
 	},
 	{".", "TestEarlierFinalizationOfAnOrdersClosingBlockIsRefused"}: {
 		name: "superseded closing certificate accepted", path: "internal/core/consensus/restart.go",

@@ -19,7 +19,7 @@ const firstFaultyIndex, faultyCount = 2, 6
 // startShardWithSlowMembers starts a shard under load. From 3 s on, the validators from firstSlowIndex to
 // lastSlowIndex have roundTrip, and pause for processingTime at each proposal.
 func startShardWithSlowMembers(
-	seed uint64, name byzantine.Name, firstSlowIndex, lastSlowIndex int, roundTrip, processingTime time.Duration,
+	seed uint64, name byzantine.Name, firstSlowIndex, lastSlowIndex int, roundTrip, processingTime time.Duration, editPlan ...func(*plan),
 ) *shard {
 	p := drawPlan(seed)
 	p.selectBehavior(name)
@@ -30,6 +30,9 @@ func startShardWithSlowMembers(
 	attacked.mayLoseDisk, attacked.behaviors = make([]bool, len(attacked.stakes)), make([]byzantine.Name, len(attacked.stakes))
 	for index := range faultyCount {
 		attacked.behaviors[firstFaultyIndex+index] = name
+	}
+	for _, edit := range editPlan {
+		edit(p)
 	}
 	w := newWorld(p, nil)
 	s := w.shards[0]

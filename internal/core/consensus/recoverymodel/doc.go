@@ -16,6 +16,8 @@
 // A second, smaller model in reversion_test.go covers a ceremony that reverts a block: absent and returning nodes, gateway tiers,
 // partly used orders, key steps, and another shard's buffered slices. Its search is exhaustive.
 //
+// A third, in majority_test.go, covers members that sign a block which they have stored and not executed. Its search is exhaustive too.
+//
 // Validators are named A to F in traces. In a validatorSet, bit 0 is A. For a longer search, run
 //
 //	go test ./internal/core/consensus/recoverymodel -runs 1000000 -states 22000000 -timeout 1h
