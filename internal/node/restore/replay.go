@@ -38,8 +38,9 @@ func (r *restorer) replayBlocks() error {
 	for {
 		next, err := r.findContinuation(imported)
 		if errors.Is(err, coldstore.ErrNotListed) {
-			if hasHole, listErr := r.recovery.HasNameAbove(imported.Height); !hasHole {
-				err = listErr
+			var hasLaterName bool
+			if hasLaterName, err = r.recovery.HasNameAbove(imported.Height); hasLaterName { // The archive has grown, or has a hole.
+				next, err = r.findContinuation(imported)
 			}
 		}
 		if err != nil {

@@ -208,6 +208,31 @@ func TestRestoreReportsAHoleAndKeepsItsProgress(t *testing.T) {
 	require.Zero(t, f.requireRestore(node).SnapshotHeight)
 }
 
+// growingStore omits the last segments from its first listing of blocks.
+type growingStore struct {
+	objectstore.Store
+	hasListed bool
+}
+
+func (s *growingStore) List(ctx context.Context, prefix, startAfter string, visit func(string)) error {
+	var names []string
+	err := s.Store.List(ctx, prefix, startAfter, func(name string) { names = append(names, name) })
+	if strings.Contains(prefix, "/blocks/") && !s.hasListed {
+		names, s.hasListed = names[:len(names)-2], true
+	}
+	for _, name := range names {
+		visit(name)
+	}
+	return err
+}
+
+func TestRestoreFollowsAnArchiveThatGrows(t *testing.T) {
+	f := newFixture(t)
+	f.archiveHistory()
+	f.config.Copies = []objectstore.Store{&growingStore{Store: f.config.Copies[0]}}
+	f.requireRestore(f.newNode())
+}
+
 func TestRestoreVerifiesCertificatesAndTheCheckpoint(t *testing.T) {
 	f := newFixture(t)
 	f.archiveHistory()

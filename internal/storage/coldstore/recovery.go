@@ -269,8 +269,10 @@ func (r *Recovery) startSegmentRead(claimed claim, copyIndex int) func() (*Segme
 	})
 }
 
-// HasNameAbove reports whether a copy lists an object of blocks that begins above height.
+// HasNameAbove reports whether a copy lists an object of blocks that begins above height. Later reads list the copies
+// again, which running nodes may have extended.
 func (r *Recovery) HasNameAbove(height uint64) (bool, error) {
+	r.directories.Purge()
 	blocks := r.archive.blocks
 	names, failures := r.archive.listNames(blocks.prefix, blocks.formatName(claim{segment: segment{Begin: height + 1}}))
 	for name := range names {
