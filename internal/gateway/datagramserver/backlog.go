@@ -87,10 +87,10 @@ func (b *backlog) takeNext() *arrival {
 	return b.removeArrival(turn.Value.(*flow).arrivals.Front())
 }
 
-// takeExcess returns an arrival that has waited too long or exceeds maxBacklogCount, or nil.
-func (b *backlog) takeExcess(now time.Time) *arrival {
+// takeExcess returns an arrival that has waited too long or exceeds keptCount, or nil.
+func (b *backlog) takeExcess(now time.Time, keptCount int) *arrival {
 	for _, oldest := range [...]*list.Element{b.deferred.Front(), b.first.Front()} {
-		if oldest != nil && (b.countArrivals() > maxBacklogCount || now.After(oldest.Value.(*arrival).expiresAt)) {
+		if oldest != nil && (b.countArrivals() > keptCount || now.After(oldest.Value.(*arrival).expiresAt)) {
 			return b.removeArrival(oldest)
 		}
 	}

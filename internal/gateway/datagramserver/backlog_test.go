@@ -35,7 +35,7 @@ func TestBacklogServesSourcesInTurn(t *testing.T) {
 func TestBacklogGivesUpDeferredRequestsFirst(t *testing.T) {
 	b := newBacklog()
 	takeExcess := func(age time.Duration) []uint64 {
-		return collectNumbers(func() *arrival { return b.takeExcess(startTime.Add(age)) })
+		return collectNumbers(func() *arrival { return b.takeExcess(startTime.Add(age), maxBacklogCount) })
 	}
 	b.addNumbered(startTime, 1, 0, false)
 	b.addNumbered(startTime, 1, 1, true)
@@ -60,7 +60,7 @@ func TestRetriesDelayNoFirstAttempt(t *testing.T) {
 		for index := range 21 {
 			b.addNumbered(now, uint16(step%3), 0, index > 0)
 		}
-		for excess := b.takeExcess(now); excess != nil; excess = b.takeExcess(now) {
+		for excess := b.takeExcess(now, maxBacklogCount); excess != nil; excess = b.takeExcess(now, maxBacklogCount) {
 			require.True(t, excess.IsDeferred)
 		}
 		for range 2 {

@@ -39,14 +39,17 @@ type reader struct {
 	// submission.CadenceInterval, and the others in one second.
 	receivedCount, startedCount, refusedCount float64
 	countedAt                                 time.Time
+	meanTurnDuration                          time.Duration
 }
 
 func (r *reader) run() {
 	for s := r.server; s.ctx.Err() == nil; {
-		hasUnread, requestCount := r.receiveRequests(time.Now()), 0
+		startedAt := time.Now()
+		hasUnread, requestCount := r.receiveRequests(startedAt), 0
 		if hasUnread || r.backlog.countArrivals() > 0 {
 			s.config.Limiter.WaitForIdleProcessor(s.ctx, r.index)
 			requestCount = r.startRequests(hasUnread)
+			r.refuseExcess(time.Since(startedAt))
 		}
 		switch delay := s.config.Submissions.Cadence.RecordRequests(time.Now(), requestCount); {
 		case hasUnread || r.backlog.countArrivals() > 0:
@@ -60,7 +63,7 @@ func (r *reader) run() {
 	}
 }
 
-// receiveRequests moves the authentic requests to the backlog, and refuses its excess.
+// receiveRequests moves the authentic requests to the backlog.
 func (r *reader) receiveRequests(now time.Time) (hasUnread bool) {
 	maxCount := 0
 	for _, socket := range r.sockets {
@@ -70,19 +73,26 @@ func (r *reader) receiveRequests(now time.Time) (hasUnread bool) {
 	decay := math.Exp(-elapsed.Seconds())
 	r.receivedCount = r.receivedCount*math.Exp(-float64(elapsed)/float64(submission.CadenceInterval)) + float64(maxCount)
 	r.startedCount, r.refusedCount, r.countedAt = r.startedCount*decay, r.refusedCount*decay, now
+	return maxCount == receiveCount
+}
+
+// refuseExcess keeps the requests that further turns can start within maxWait.
+func (r *reader) refuseExcess(turnDuration time.Duration) {
+	r.meanTurnDuration += (min(turnDuration, maxWait) - r.meanTurnDuration) / 4
+	now, keptCount := time.Now(), min(maxBacklogCount, int(turnStarts*maxWait/max(1, r.meanTurnDuration)))
 	var refusal []byte
-	for excess := r.backlog.takeExcess(now); excess != nil; excess = r.backlog.takeExcess(now) {
+	for excess := r.backlog.takeExcess(now, keptCount); excess != nil; excess = r.backlog.takeExcess(now, keptCount) {
 		if !excess.client.TryChargeRefusal() {
 			r.server.droppedCount.Inc()
 			continue
 		}
 		if refusal == nil {
 			refusal = r.encodeRefusal()
+			r.server.config.Limiter.RecordDatagramRefusal(now)
 		}
 		r.refusedCount++
 		r.server.refuseArrival(now, excess, refusal)
 	}
-	return maxCount == receiveCount
 }
 
 func (r *reader) encodeRefusal() []byte {

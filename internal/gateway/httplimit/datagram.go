@@ -40,6 +40,7 @@ func (c *Client) SelectDatagramSource() fairshare.Source { return c.selectSource
 // own that takes turns with that of HTTP, so neither transport can starve the other.
 func (l *Limiter) WaitForIdleProcessor(ctx context.Context, readerIndex int) {
 	_ = l.datagrams.admitWork(ctx, fairshare.Source{Index: uint16(readerIndex)}, admissionQuantum)
+	l.accepts.startTurn()
 }
 
 // FindDatagramClient returns the client that pays for the requests whose tickets stem from origin.
