@@ -54,7 +54,9 @@ func (n *connection) needsGrant(now time.Time) bool {
 // recordGrant stores a grant. isReply means that it has arrived in a datagram.
 func (n *connection) recordGrant(grant *datagram.Grant, isReply bool) {
 	n.tickets.updateRecord(n.gateway, func(record *ticketRecord) {
-		record.grant, record.issuedAt, record.isRejected = *grant, protocol.NewTimestamp(time.Now()), false
+		if len(grant.Ticket) > 0 {
+			record.grant, record.issuedAt, record.isRejected = *grant, protocol.NewTimestamp(time.Now()), false
+		}
 		if record.roundTripMicros = uint64(n.GetRoundTripTime().Microseconds()); isReply {
 			record.failureCount = 0
 		}

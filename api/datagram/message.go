@@ -140,7 +140,7 @@ const (
 // Reply is the content of one or more reply datagrams. A gateway sends one for each result, and for each repeated request.
 type Reply struct {
 	Stage        Stage
-	Grant        Grant
+	Grant        Grant // It has no ticket in the refusal of an overloaded gateway, which must be cheap.
 	AddressToken AddressToken
 	// NeedsToken asks the client to repeat its request with AddressToken, because the next Reply may be too large without it.
 	NeedsToken bool

@@ -10,6 +10,7 @@ import (
 	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/gateway/submission"
 	"github.com/nalora/nalora/internal/sdk/failover"
+	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
@@ -158,15 +159,11 @@ func (s *Server) rejectPacket(now time.Time, id *datagram.ExchangeID, from path)
 	}
 }
 
-func (s *Server) newExchange(first *arrival) *exchange {
-	return &exchange{
-		server: s, key: computeExchangeKey(&first.id, &first.keys), id: first.id, replyKey: first.keys.Reply, session: first.session,
-	}
-}
-
 // startArrival reports whether next has started an exchange, instead of repeating the request of one.
 func (s *Server) startArrival(now time.Time, next *arrival) (isNew bool) {
-	candidate := s.newExchange(next)
+	candidate := &exchange{
+		server: s, key: computeExchangeKey(&next.id, &next.keys), id: next.id, replyKey: next.keys.Reply, session: next.session,
+	}
 	candidate.mutex.Lock()
 	defer candidate.mutex.Unlock()
 	// The answer to an exchange's last reply, such as an echoed token, can arrive before that exchange has left the table.
@@ -183,11 +180,15 @@ func (s *Server) startArrival(now time.Time, next *arrival) (isNew bool) {
 
 // refuseArrival sends the encoded single.Message refusal. A repeated request gets its usual reply instead, which costs no more.
 func (s *Server) refuseArrival(now time.Time, excess *arrival, refusal []byte) {
-	refused := s.newExchange(excess)
-	if existing := s.table.find(refused.key); existing != nil && existing.handleRepeat(now, excess.from, excess.Request) {
+	existing := s.table.find(computeExchangeKey(&excess.id, &excess.keys))
+	if existing != nil && existing.handleRepeat(now, excess.from, excess.Request) {
 		return
 	}
 	s.refusedCount.Inc()
-	refused.acceptRequest(now, excess.from, excess.Request)
-	refused.sendReply(datagram.Reply{Stage: datagram.StageFinal, Messages: [][]byte{refusal}})
+	buffer := packetBuffers.Get().(*packetBuffer)
+	defer packetBuffers.Put(buffer)
+	packet, _ := datagram.SealReply(buffer[:0], &excess.keys.Reply, &excess.id, &datagram.Reply{ // It is shorter than its request.
+		Stage: datagram.StageFinal, ListSequence: s.config.GetListSequence(), Time: protocol.NewTimestamp(now), Messages: [][]byte{refusal},
+	})
+	excess.from.sendPackets(packet)
 }

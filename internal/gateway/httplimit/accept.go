@@ -6,7 +6,8 @@ import (
 )
 
 const (
-	// acceptsPerTurn is the number of connections that are accepted per turn of a reader that refuses datagrams.
+	// acceptsPerTurn is the number of connections that are accepted per turn of a reader that refuses datagrams. Their handshakes take
+	// about a sixth of the time of that turn's requests.
 	acceptsPerTurn = 2
 	// acceptLimitDuration is the time after a refused datagram for which that limit holds.
 	acceptLimitDuration = 500 * time.Millisecond

@@ -1,0 +1,35 @@
+package httplimit
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestConnectionsTakeTurnsOnlyWhileDatagramsAreRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const connectionCount = 10
+		limiter := &Limiter{accepts: newAcceptGate()}
+		require.False(t, limiter.accepts.waitForTurn())
+		limiter.RecordDatagramRefusal(time.Now())
+		var staleCount atomic.Int64
+		go func() {
+			for range connectionCount {
+				if limiter.accepts.waitForTurn() {
+					staleCount.Add(1)
+				}
+			}
+		}()
+		for turnCount := range 3 {
+			synctest.Wait()
+			require.EqualValues(t, turnCount*acceptsPerTurn, staleCount.Load())
+			limiter.accepts.startTurn()
+		}
+		time.Sleep(acceptLimitDuration + staleAcceptDuration)
+		require.EqualValues(t, connectionCount, staleCount.Load())
+		require.False(t, limiter.accepts.waitForTurn())
+	})
+}
