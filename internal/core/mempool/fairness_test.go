@@ -239,7 +239,7 @@ func TestTinyBatchesCostMoreThanTheirTransactions(t *testing.T) {
 
 // Executing an order verifies up to 16 signatures, and a block skips those beyond protocol.MaxBlockStakingOperations.
 func TestOrdersOfOneGatewayNeitherSlowABlockNorHaveAnothersSkipped(t *testing.T) {
-	const ordersPerBatch = 32
+	const ordersPerBatch = 16
 	f, order := newFixture(), protocol.TransactionContent{Kind: protocol.KindOrder}.Sign(senderKey)
 	oversized := &Batch{Transactions: slices.Repeat([]*protocol.Transaction{order}, ordersPerBatch+1)}
 	require.ErrorIs(t, f.Add(startTime, peer.ID{3}, codec.Encode(oversized)), ErrInvalidBatch)

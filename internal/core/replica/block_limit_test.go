@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/nalora/nalora/internal/core/consensus"
+	"github.com/nalora/nalora/internal/core/relay"
 )
 
 // leaderRun drives the blockLimit of a leader through its views.
@@ -40,9 +41,26 @@ func TestFirstBlockOfATermIsTheSmallest(t *testing.T) {
 func TestBlockLimitGrowsAfterQuickViewsAndShrinksAfterSlowOnes(t *testing.T) {
 	r := &leaderRun{now: time.Unix(1e9, 0)}
 	r.enterView(1)
-	assert.Equal(t, maxBlockCost, r.proposeBlocks(10, consensus.BaseGracePeriod/4))
-	largestCreditLimit := r.getCreditLimit()
+	assert.Equal(t, maxBlockCost, r.proposeBlocks(15, consensus.BaseGracePeriod/4))
+	assert.Equal(t, relay.MaxCreditLimit, r.getCreditLimit())
 	assert.Equal(t, maxBlockCost/2, r.proposeBlocks(1, 2*consensus.BaseGracePeriod))
-	assert.Equal(t, largestCreditLimit/2, r.getCreditLimit())
 	assert.Equal(t, minBlockCost, r.proposeBlocks(10, 2*consensus.BaseGracePeriod))
+	assert.Equal(t, relay.MaxCreditLimit/6, r.getCreditLimit())
+}
+
+func TestBlockLimitYieldsToWaitingCredits(t *testing.T) {
+	r := &leaderRun{now: time.Unix(1e9, 0)}
+	r.enterView(1)
+	r.proposeBlocks(15, time.Millisecond)
+	r.hasMaxCredits = true
+	assert.Equal(t, maxBlockCost-minBlockCost, r.proposeBlocks(1, time.Millisecond))
+	assert.Equal(t, creditBlockCost, r.proposeBlocks(15, time.Millisecond))
+}
+
+func TestViewOfAnEarlyProposalMayTakeHalfOfTheGracePeriod(t *testing.T) {
+	r := &leaderRun{now: time.Unix(1e9, 0)}
+	r.enterView(1)
+	assert.Equal(t, maxBlockCost, r.proposeBlocks(15, consensus.BaseGracePeriod*3/5))
+	r.isEarly = true
+	assert.Equal(t, maxBlockCost/2, r.proposeBlocks(1, consensus.BaseGracePeriod*3/5))
 }

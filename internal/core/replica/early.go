@@ -44,8 +44,10 @@ type earlyExecutor struct {
 	// votedHash is the last consensus.Status.VotedHash that was not zero. One early proposal may execute on it.
 	votedHash protocol.Hash
 	votedAt   time.Time
-	isUsed    bool
-	hasInput  bool // The event loop has handled a message since the last attempt, and may have more.
+	// executedCount exceeds adoptedCount by the executions that were wasted.
+	executedCount, adoptedCount uint64
+	isUsed                      bool
+	hasInput                    bool // The event loop has handled a message since the last attempt, and may have more.
 }
 
 func (a *application) handleEarlyProposal(from peer.ID, parentHash protocol.Hash, payload []byte) error {
@@ -58,6 +60,11 @@ func (a *application) handleEarlyProposal(from peer.ID, parentHash protocol.Hash
 		a.early.next = received
 	}
 	return err
+}
+
+// CountEarlyBlocks returns how many early proposals this process has executed, and how many of those results it has used.
+func (r *Replica) CountEarlyBlocks() (executedCount, adoptedCount uint64) {
+	return r.application.early.executedCount, r.application.early.adoptedCount
 }
 
 // recordDuration runs at the start of each Tick.
@@ -95,7 +102,7 @@ func (a *application) advanceEarlyProposal(now time.Time, status *consensus.Stat
 	if errors.Is(err, consensus.ErrNotReady) {
 		return a.tickAt
 	} else if err == nil {
-		early.executed = early.next
+		early.executed, early.executedCount = early.next, early.executedCount+1
 		a.engine.RecordEarlyExecution(now)
 	}
 	early.next, early.isUsed = nil, true // The proposal itself reports any error.
@@ -154,6 +161,7 @@ func (a *application) executeOrAdopt(
 	a.early.executed = nil
 	isSame := early != nil && early.parentHash == parentHash && bytes.Equal(early.payload, payload)
 	if a.blockLimit.isEarly = isSame && a.chain.IsHead(early.result); a.blockLimit.isEarly {
+		a.early.adoptedCount++
 		return early.result, early.duration, a.chain.AdoptHead(early.result)
 	}
 	result, err = a.chain.Execute(parentHash, blockTime, body)

@@ -258,6 +258,7 @@ func (h *host) killProcess() {
 		h.shard.logEvent("%s stops", h)
 		h.process.countByzantineMessages()
 		h.process.countRepairs()
+		h.process.countEarlyBlocks()
 		h.process.isDead, h.process = true, nil
 	}
 }

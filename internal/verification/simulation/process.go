@@ -178,3 +178,12 @@ func (p *process) receiveMessage(from *host, topic peer.Topic, payload []byte) {
 		}
 	})
 }
+
+// countEarlyBlocks adds those of a process that ends to the run's counts.
+func (p *process) countEarlyBlocks() {
+	if p.replica != nil {
+		executedCount, adoptedCount := p.replica.CountEarlyBlocks()
+		p.host.shard.counts["adopted early block"] += int(adoptedCount)
+		p.host.shard.counts["discarded early block"] += int(executedCount - adoptedCount)
+	}
+}
