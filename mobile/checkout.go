@@ -76,3 +76,23 @@ func (w *Wallet) GetRefundTotals(originalID string) (*RefundTotals, error) {
 	})
 	return (*RefundTotals)(totals), err
 }
+
+// ProvedPayment has ID, Sender, Recipient, Amount, Reference and TimeMs.
+type ProvedPayment appwallet.ProvedPayment
+
+// ExportProof returns a text that proves the settled payment id, from or to this account, to anybody.
+func (w *Wallet) ExportProof(id string) (string, error) {
+	return runCall(func(ctx context.Context) (string, error) {
+		parsed, err := parseID(id)
+		if err != nil {
+			return "", err
+		}
+		return w.wallet.ExportProof(ctx, parsed)
+	})
+}
+
+// VerifyProof returns the payment that a result of ExportProof proves, between any two accounts.
+func (w *Wallet) VerifyProof(proof string) (*ProvedPayment, error) {
+	payment, err := runCall(func(ctx context.Context) (*appwallet.ProvedPayment, error) { return w.wallet.VerifyProof(ctx, proof) })
+	return (*ProvedPayment)(payment), err
+}

@@ -146,6 +146,7 @@ func TestExternalPageAndPackageOnTheDevnet(t *testing.T) {
 		t.Run("backup", func(t *testing.T) { runScript(t, "backup.js", network.pageURL, program, network.Network) })
 		t.Run("discovery", func(t *testing.T) { runScript(t, "discovery.js", network.pageURL, filepath.Dir(network.Network)) })
 		t.Run("intents", func(t *testing.T) { runScript(t, "intents.js", network.pageURL) })
+		t.Run("authorizations", func(t *testing.T) { runScript(t, "authorizations.js", network.pageURL) })
 		t.Run("checkout", func(t *testing.T) { runScript(t, "checkout.js", network.pageURL) })
 		t.Run("package", func(t *testing.T) { runScript(t, "package.js", network.pageURL, signTwice(t, network.pageURL)) })
 	})

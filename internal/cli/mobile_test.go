@@ -105,4 +105,29 @@ func TestMobileWalletPaysResumesAndRefunds(t *testing.T) {
 		require.Equal(t, expected, entries.GetEntry(index).BalanceChange)
 	}
 	require.Nil(t, entries.GetEntry(4))
+
+	hold, err := wallet.Authorize(&mobile.AuthorizationTerms{
+		Key: "hold", Type: "hold", CaptureKey: shop.GetPublicKey(), Amount: 50, MaxFee: 1, Payees: shop.GetAddress(),
+	})
+	require.NoError(t, err)
+	given, err := wallet.ListAuthorizations()
+	require.NoError(t, err)
+	require.Equal(t, hold.AuthorizationID, given.GetAuthorization(0).ID)
+	verified, err := shop.GetAuthorization(hold.AuthorizationID)
+	require.NoError(t, err)
+	require.EqualValues(t, 50, verified.Guaranteed)
+	capture := &mobile.Capture{AuthorizationID: hold.AuthorizationID, Number: 1, MaxFee: 1}
+	capture.AddLeg("", 20, "part")
+	captured, err := shop.Capture(capture, nil)
+	require.NoError(t, err)
+	proof, err := shop.ExportProof(captured.LegIDs)
+	require.NoError(t, err)
+	proved, err := wallet.VerifyProof(proof)
+	require.NoError(t, err)
+	require.EqualValues(t, 19, proved.Amount)
+	balance, err := wallet.GetBalance()
+	require.NoError(t, err)
+	require.Contains(t, []int64{30, 50}, balance.Reserved) // Its gateway can lag the shop's.
+	require.ErrorContains(t, wallet.Release(hold.AuthorizationID), "invalid_input")
+	require.NoError(t, shop.Release(hold.AuthorizationID))
 }

@@ -32,6 +32,9 @@ const operationLabels: Partial<Record<Entry["kind"], string>> = {
   frozen: "Account frozen",
   unfrozen: "Account unfrozen",
   cancelled: "Payment cancelled",
+  authorization_opened: "Authorization given",
+  authorization_captured: "Taken from a hold",
+  authorization_closed: "Authorization closed",
   void: "Unsent payments voided",
 };
 
@@ -49,7 +52,7 @@ function convertEntry(entry: Entry, ownAddress: string, { formatAmount, entries 
     };
   }
   if (kind === "debit" && counterparty !== ownAddress) {
-    return { ...payment, label: "Sent", amount: `−${formatAmount(amount)}`, text: `The money has left your account. ${feeSentence}`, state: "verified" };
+    return { ...payment, label: entry.isCapture ? "Collected" : "Sent", amount: `−${formatAmount(amount)}`, text: `The money has left your account. ${feeSentence}`, state: "verified" };
   }
   if (kind === "rejected" && counterparty !== ownAddress) {
     return { ...payment, ...describeRejection(entry.reason, feeSentence), amount: formatAmount(amount) };

@@ -4,6 +4,7 @@ import { NaloraError, type Wallet } from "../src/index.js";
 import { loadModule } from "../src/module.js";
 import { AccountState, type Snapshot, loadSnapshot } from "./account.js";
 import { renderActivity } from "./activity.js";
+import { AuthorizationPanel } from "./authorizations.js";
 import { startBackupPanel } from "./backup.js";
 import { renderBalance, renderUnverified } from "./balance.js";
 import { findElement, selectElement, showText } from "./dom.js";
@@ -69,7 +70,9 @@ async function runWallet(network: PageNetwork, record: KeyRecord, wallet: Wallet
   const account = new AccountState(wallet, payer, snapshotKey);
   const form = new SendForm({ wallet, account, payer, store, networkId: network.id });
   const renderRequest = startReceivePanel(network, wallet, account);
+  const authorizations = new AuthorizationPanel(wallet, account, network.id);
   const renderPage = () => {
+    authorizations.render();
     renderBalance(account);
     renderRequest();
     renderActivity(wallet, account, payer);

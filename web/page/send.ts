@@ -7,6 +7,7 @@ import { InputError, formatInput, normalizeAddress, parseAmount, parseLink, pars
 import { type Intent, type IntentStore, paymentValidityMs } from "./intents.js";
 import type { Payer } from "./payer.js";
 import { ReviewChecks } from "./review_checks.js";
+import { findSignedLink, openSignedRequest } from "./signed_request.js";
 import { type Message, describeIntent, describeIntentState, formatError, formatTime, shortenAddress } from "./text.js";
 
 /** The second tap of a double tap must not confirm a payment that nobody has read, or reach the form after a confirmation. */
@@ -84,6 +85,13 @@ export class SendForm {
 
   /** Fills the form and returns true if text is a payment link. It needs a verified currency, and never pays. */
   applyLink(text: string): boolean {
+    const signedLink = findSignedLink(text);
+    if (signedLink !== undefined) {
+      this.#dialog.close();
+      findInput("recipient").value = "";
+      void openSignedRequest(this.#services.wallet, this.#services.account, signedLink);
+      return true;
+    }
     try {
       const request = parseLink(text, this.#services.networkId);
       if (request === undefined) {

@@ -28,6 +28,7 @@ const refusalExplanations: Record<string, string> = {
 const rejectionExplanations: Record<string, string> = {
   insufficient_funds: "The balance did not cover it.",
   daily_limit: "It would have exceeded the daily limit of this key.",
+  authorization_limit: "This account has too many open holds and subscriptions.",
   channel_full: "The recipient's part of the network has too many payments waiting.",
 };
 

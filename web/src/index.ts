@@ -1,6 +1,7 @@
 import { type Host, type MethodName, type Module, type WalletHandle, loadModule } from "./module.js";
 import type {
-  Balance, Currency, Entry, KeyResult, Payment, PaymentResult, RecipientStatus, Refund, RefundTotals, RequestState, SignedPayment, SignedRequest, Signer, Tariff, WalletOptions,
+  Authorization, AuthorizationTerms, Balance, Capture, Currency, Entry, KeyResult, Payment, PaymentResult, ProvedPayment, RecipientStatus,
+  Refund, RefundTotals, RequestState, SignedPayment, SignedRequest, Signer, Tariff, WalletOptions,
 } from "./types.js";
 import { NaloraError } from "./types.js";
 
@@ -40,6 +41,22 @@ function decodeRequest(request: SignedRequest): SignedRequest {
   return { ...request, amount: BigInt(request.amount), expiresAt: new Date(request.expiresAt) };
 }
 
+/** JSON would encode null and NaN as the default, which for a restriction or a number is not what the caller meant. */
+function checkDefined<Fields extends object>(fields: Fields): Fields {
+  for (const [name, value] of Object.entries(fields)) {
+    if (value === null || Number.isNaN(value instanceof Date ? value.getTime() : value) || (Array.isArray(value) && value.length === 0)) {
+      throw new NaloraError("invalid_input", `${name} is ${Array.isArray(value) ? "empty" : value}, expected a value or undefined`);
+    }
+  }
+  return fields;
+}
+
+function decodeAuthorization({ id, state, remaining, guaranteed, ...terms }: any): Authorization {
+  const [startsAt, expiresAt, payees] = [new Date(terms.startsAt), new Date(terms.expiresAt), terms.payees.split(" ").filter(Boolean)];
+  const decoded = { id, state, remaining: BigInt(remaining), guaranteed: BigInt(guaranteed) };
+  return state === "closed" ? decoded : { ...decoded, terms: { ...terms, amount: BigInt(terms.amount), startsAt, expiresAt, payees } };
+}
+
 function convertError({ code, message }: Pick<NaloraError, "code" | "message">): never {
   throw new NaloraError(code, message);
 }
@@ -55,10 +72,13 @@ export async function createSigner(keys: CryptoKeyPair): Promise<Signer> {
 /** One account, whose every balance and result is verified by the light client. Methods reject with NaloraError. */
 export class Wallet {
   readonly address: string;
+  /** The signer's key in hexadecimal, which a payer names in an authorization. */
+  readonly publicKey: string;
   readonly #module: Module;
   readonly #handle: WalletHandle;
 
-  private constructor(module: Module, handle: WalletHandle) {
+  private constructor(module: Module, handle: WalletHandle, publicKey: string) {
+    this.publicKey = publicKey;
     this.#module = module;
     this.#handle = handle;
     this.address = handle.address;
@@ -73,7 +93,7 @@ export class Wallet {
     };
     const publicKey = Array.from(signer.publicKey, (byte) => byte.toString(16).padStart(2, "0")).join("");
     const module = await loadModule();
-    return new Wallet(module, await module.openWallet(JSON.stringify({ config, publicKey }), host).catch(convertError));
+    return new Wallet(module, await module.openWallet(JSON.stringify({ config, publicKey }), host).catch(convertError), publicKey);
   }
 
   async #callMethod(name: MethodName, request: unknown = {}, callback?: () => void) {
@@ -88,8 +108,8 @@ export class Wallet {
 
   /** Catches up with the account's shard and proves the balance. Check `isStale`. */
   async getBalance(): Promise<Balance> {
-    const balance = await this.#callMethod("getBalance");
-    return { ...balance, amount: BigInt(balance.amount), time: new Date(balance.time) };
+    const { reserved, ...balance } = await this.#callMethod("getBalance");
+    return { ...balance, ...(reserved !== "-1" && { reserved: BigInt(reserved) }), amount: BigInt(balance.amount), time: new Date(balance.time) };
   }
 
   /** Proves the fee and the currency. It contacts a gateway once per epoch. */
@@ -201,6 +221,53 @@ export class Wallet {
   async getRefundTotals(originalId: string): Promise<RefundTotals> {
     const { refunded, refundable, count } = await this.#callMethod("getRefundTotals", String(originalId));
     return { refunded: BigInt(refunded), refundable: BigInt(refundable), count };
+  }
+
+  /** Creates a hold or a mandate once per key. A settled result has the ID for the payee. Repeat the call until the result is final. */
+  async authorize(terms: AuthorizationTerms): Promise<KeyResult & { authorizationId?: string }> {
+    const { key, reference = "", amount, maxFee, startsAt, payees } = checkDefined(terms);
+    const request = {
+      ...terms, key: checkText("key", key), reference: checkText("reference", reference), amount: String(amount), maxFee: maxFee?.toString(),
+      startsAt: startsAt?.getTime(), payees: payees?.map(String),
+    };
+    return this.#callMethod("authorize", request).then(decodeResult);
+  }
+
+  /** Verifies any authorization. Before delivering, a payee checks `guaranteed`, the expiry, and that the reference names its order. */
+  async getAuthorization(id: string): Promise<Authorization> {
+    return this.#callMethod("getAuthorization", String(id)).then(decodeAuthorization);
+  }
+
+  /** Proves the authorizations that this account has given, and that have not closed. */
+  async listAuthorizations(): Promise<Authorization[]> {
+    return (await this.#callMethod("listAuthorizations")).map(decodeAuthorization);
+  }
+
+  /** Pays all legs or none. Repeat the call unchanged until the result is final. Each of legIds is a payment that can be refunded and proved. */
+  async capture(capture: Capture, onDebited?: () => void): Promise<PaymentResult & { legIds: string[] }> {
+    if (checkDefined(capture).number === 0) { // The module reads 0 as the only capture.
+      throw new NaloraError("invalid_input", "number is 0, expected 1 or more");
+    }
+    const legs = capture.legs.map(checkDefined).map(({ recipient, amount, reference = "" }) => ({ recipient, amount: String(amount), reference: checkText("reference", reference) }));
+    const request = { ...capture, authorizationId: String(capture.authorizationId), legs, maxFee: capture.maxFee?.toString() };
+    const result = await this.#callMethod("capture", request, onDebited);
+    return decodeResult({ ...result, legIds: result.legIds?.split(" ") ?? [] });
+  }
+
+  /** Closes any authorization as its payee, or a mandate as its payer. It resolves once that is proved, although a capture may have come first. */
+  async release(id: string): Promise<void> {
+    await this.#callMethod("release", String(id));
+  }
+
+  /** Returns a text that proves a settled payment from or to this account to anybody. */
+  async exportProof(id: string): Promise<string> {
+    return this.#callMethod("exportProof", String(id));
+  }
+
+  /** Returns the payment that a result of exportProof, or the field `proof` of a file of `nalora proof export`, proves. */
+  async verifyProof(proof: string): Promise<ProvedPayment> {
+    const payment = await this.#callMethod("verifyProof", checkText("proof", proof));
+    return { ...payment, amount: BigInt(payment.amount), time: new Date(payment.time) };
   }
 
   /** Ends the wallet's requests, also those for payments without a final result. It withdraws nothing. */

@@ -32,6 +32,13 @@ export type MethodName =
   | "getRequestState"
   | "refund"
   | "getRefundTotals"
+  | "authorize"
+  | "getAuthorization"
+  | "listAuthorizations"
+  | "capture"
+  | "release"
+  | "exportProof"
+  | "verifyProof"
   | "close";
 
 export interface WalletHandle extends Record<MethodName, (request: string, notify: () => void) => Promise<any>> {

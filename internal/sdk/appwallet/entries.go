@@ -27,17 +27,19 @@ type EntryRange struct {
 
 // Entry is one verified entry of the account's history.
 type Entry struct {
-	Sequence      int64  `json:"sequence"`
-	Kind          string `json:"kind"`
-	TimeMs        int64  `json:"time"`
-	ID            string `json:"id"`
-	Counterparty  string `json:"counterparty"`
-	Reference     string `json:"reference"`
-	Amount        int64  `json:"amount,string"`
-	Fee           int64  `json:"fee,string"`
-	BalanceChange int64  `json:"balanceChange,string"`
-	Reason        string `json:"reason,omitzero"`
-	KeyHash       string `json:"keyHash,omitzero"`
+	Sequence        int64  `json:"sequence"`
+	Kind            string `json:"kind"`
+	TimeMs          int64  `json:"time"`
+	ID              string `json:"id"`
+	Counterparty    string `json:"counterparty"`
+	Reference       string `json:"reference"`
+	Amount          int64  `json:"amount,string"`
+	Fee             int64  `json:"fee,string"`
+	BalanceChange   int64  `json:"balanceChange,string"`
+	Reason          string `json:"reason,omitzero"`
+	KeyHash         string `json:"keyHash,omitzero"`
+	AuthorizationID string `json:"authorizationId,omitzero"`
+	IsCapture       bool   `json:"isCapture,omitzero"`
 }
 
 // ListEntries returns the oldest first.
@@ -94,7 +96,10 @@ func convertEntry(receipt *protocol.Receipt) *Entry {
 	if receipt.Kind == protocol.ReceiptRejected {
 		entry.Reason = receipt.Reason.String()
 	}
-	if !receipt.PaymentKey.IsZero() {
+	if id, isPresent := receipt.GetAuthorizationID(); isPresent {
+		entry.AuthorizationID, entry.Counterparty = id.String(), receipt.Account.String() // Nobody could spend a payment to the slot.
+	}
+	if entry.IsCapture = receipt.IsCaptureLeg(); !receipt.PaymentKey.IsZero() {
 		entry.KeyHash = receipt.PaymentKey.String()
 	}
 	return entry

@@ -23,6 +23,7 @@ var (
 
 	inputErrors = []error{
 		ErrInvalidInput, protocol.ErrInvalidPaymentKey, protocol.ErrInvalidRequest, client.ErrInvalidRefund, client.ErrRefundLimit,
+		client.ErrInvalidAuthorization, client.ErrNotReleasable, protocol.ErrInvalidAuthorizationID,
 	}
 )
 

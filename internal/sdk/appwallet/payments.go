@@ -41,6 +41,9 @@ type Result struct {
 	Fee         int64  `json:"fee,string"`
 	Reason      string `json:"reason,omitzero"`
 	RefusalCode string `json:"refusalCode,omitzero"`
+	// AuthorizationID is set if the transaction has created one. LegIDs holds those of an executed capture, separated by spaces.
+	AuthorizationID string `json:"authorizationId,omitzero"`
+	LegIDs          string `json:"legIds,omitzero"`
 }
 
 func convertResult(result client.Result) *Result {
@@ -51,6 +54,9 @@ func convertResult(result client.Result) *Result {
 	// Any other receipt is that of another payment, which used the key or nonce.
 	if receipt := result.Receipt; receipt != nil && (receipt.TransactionID == result.ID || receipt.Kind == protocol.ReceiptCancelled) {
 		converted.Fee = int64(receipt.Fee)
+		if id, isCreated := receipt.GetAuthorizationID(); isCreated && result.Status == client.StatusSettled {
+			converted.AuthorizationID = id.String()
+		}
 	}
 	if result.Status == client.StatusRejected {
 		converted.Reason = result.Receipt.Reason.String()

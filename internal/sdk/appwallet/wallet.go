@@ -35,6 +35,7 @@ type Wallet struct {
 	client     *client.Client
 	account    *client.Account
 	requests   *client.RequestTracker
+	publicKey  protocol.PublicKey
 	entryCount atomic.Uint64 // One that GetBalance has returned.
 }
 
@@ -58,7 +59,7 @@ func Open(config Config, store lightclient.Store, signer client.Signer) (*Wallet
 		return nil, WrapInvalidInput(err)
 	}
 	account := opened.OpenAccount(client.AccountConfig{Address: address, Signer: signer})
-	return &Wallet{client: opened, account: account, requests: account.NewRequestTracker()}, nil
+	return &Wallet{client: opened, account: account, requests: account.NewRequestTracker(), publicKey: signer.PublicKey()}, nil
 }
 
 // Close is client.Client.Close.
@@ -66,6 +67,9 @@ func (w *Wallet) Close() { w.client.Close() }
 
 // GetAddress returns the account's address.
 func (w *Wallet) GetAddress() protocol.Address { return w.account.GetAddress() }
+
+// GetPublicKey returns the signer's key.
+func (w *Wallet) GetPublicKey() protocol.PublicKey { return w.publicKey }
 
 // GetNetworkID returns the ID of the wallet's network.
 func (w *Wallet) GetNetworkID() protocol.NetworkID { return w.client.GetNetwork().ID }
@@ -82,6 +86,7 @@ func (w *Wallet) readBalance(ctx context.Context) (balance *client.Balance, isSt
 // Balance is a verified balance, and the block that proves it.
 type Balance struct {
 	Amount        int64  `json:"amount,string"`
+	Reserved      int64  `json:"reserved,string"` // In holds, or -1 if the gateway has not proved it.
 	Exists        bool   `json:"exists"`
 	IsStale       bool   `json:"isStale"`
 	Epoch         int64  `json:"epoch"`
@@ -94,14 +99,20 @@ type Balance struct {
 
 // GetBalance returns a stale balance without an error.
 func (w *Wallet) GetBalance(ctx context.Context) (*Balance, error) {
-	balance, isStale, err := w.readBalance(ctx)
-	if err != nil {
+	balance, reserved, err := w.account.GetBalanceAndReserved(ctx)
+	stale, isStale := errors.AsType[*lightclient.StaleError](err)
+	if isStale {
+		balance = stale.Balance
+	} else if err != nil {
 		return nil, err
 	}
 	w.entryCount.Store(max(w.entryCount.Load(), balance.Account.EntryCount))
 	response := &Balance{
 		Amount: int64(balance.Account.Balance), Exists: balance.Exists, IsStale: isStale, Epoch: int64(balance.Header.Epoch),
 		Height: int64(balance.Header.Height), TimeMs: balance.Header.Time.Time().UnixMilli(), EntryCount: int64(balance.Account.EntryCount),
+	}
+	if response.Reserved = -1; reserved != nil {
+		response.Reserved = int64(reserved.Amount)
 	}
 	if clockErr, isClockWrong := errors.AsType[*client.ClockError](w.client.CheckClock()); isClockWrong {
 		response.ClockWarning, response.ClockOffsetMs = clockErr.Error(), clockErr.Offset.Milliseconds()
