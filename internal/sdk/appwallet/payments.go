@@ -114,7 +114,7 @@ func (w *Wallet) preparePayment(ctx context.Context, request Payment) (client.Pa
 	if err != nil || request.Key != nil {
 		return payment, err
 	}
-	balance, _, err := w.readBalance(ctx)
+	balance, err := w.readBalance(ctx)
 	if err != nil {
 		return payment, err
 	}
@@ -159,7 +159,7 @@ func (w *Wallet) Pay(ctx context.Context, request Payment, notifyDebited func())
 // isUnused reports whether the key or nonce of payment is proved to be unused, at or above every block that the wallet has verified.
 func (w *Wallet) isUnused(ctx context.Context, payment client.Payment) bool {
 	if payment.Key == "" {
-		balance, _, err := w.readBalance(ctx)
+		balance, err := w.readBalance(ctx)
 		return err == nil && balance.Account.Nonces.IsUnused(payment.Nonce)
 	}
 	areUsed, err := w.account.ListUsedKeys(ctx, []string{payment.Key})
@@ -168,7 +168,7 @@ func (w *Wallet) isUnused(ctx context.Context, payment client.Payment) bool {
 
 // hasPassed reports whether a verified block of the account's shard is later than validUntil. The local clock decides nothing.
 func (w *Wallet) hasPassed(ctx context.Context, validUntil protocol.Timestamp) bool {
-	balance, _, err := w.readBalance(ctx)
+	balance, err := w.readBalance(ctx)
 	return err == nil && balance.Header.Time > validUntil
 }
 

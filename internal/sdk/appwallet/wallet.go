@@ -75,12 +75,12 @@ func (w *Wallet) GetPublicKey() protocol.PublicKey { return w.publicKey }
 func (w *Wallet) GetNetworkID() protocol.NetworkID { return w.client.GetNetwork().ID }
 
 // readBalance returns a stale balance without an error.
-func (w *Wallet) readBalance(ctx context.Context) (balance *client.Balance, isStale bool, err error) {
-	balance, err = w.account.GetBalance(ctx)
+func (w *Wallet) readBalance(ctx context.Context) (*client.Balance, error) {
+	balance, err := w.account.GetBalance(ctx)
 	if stale, isStale := errors.AsType[*lightclient.StaleError](err); isStale {
-		return stale.Balance, true, nil
+		return stale.Balance, nil
 	}
-	return balance, false, err
+	return balance, err
 }
 
 // Balance is a verified balance, and the block that proves it.
