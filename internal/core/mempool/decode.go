@@ -15,7 +15,7 @@ const (
 	// minBackgroundBytes is the length from which decoding a batch costs the event loop more than handing it to another core.
 	minBackgroundBytes = 32 << 10
 	// maxDecodingBatches bounds the batches of one gateway that wait for another core. Beyond it the loop decodes the oldest.
-	maxDecodingBatches = 8
+	maxDecodingBatches = 16
 )
 
 // payloadPool holds the copies that startDecoding makes.

@@ -22,7 +22,15 @@ func (e *entry) dropExecuted(executed []*protocol.Transaction, visit func(index 
 
 // RecordOwnBlock notes the batches of this validator's executed proposal whose bytes are mostly those of skipped transactions.
 func (p *Pool) RecordOwnBlock(body *protocol.Body) {
-	executed := body.Transactions
+	executed, proposedCount := body.Transactions, 0
+	for _, id := range body.BatchIDs {
+		if named := p.entries[id]; named != nil {
+			named.isMostlySkipped, proposedCount = false, proposedCount+len(named.transactions)
+		}
+	}
+	if proposedCount == len(executed) {
+		return
+	}
 	for _, id := range body.BatchIDs {
 		if named := p.entries[id]; named != nil {
 			var executedBytes, totalBytes int

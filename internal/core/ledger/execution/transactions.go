@@ -134,8 +134,9 @@ func describeDebit(debit *protocol.Receipt, transaction *protocol.Transaction, n
 func (e *execution) completeDebit(sender *recordstore.Record, transaction *protocol.Transaction, nonce uint64) {
 	sender.Balance -= transaction.GetDebitAmount()
 	if transaction.Kind == protocol.KindTransfer && transaction.Recipient.Shard == e.accounts.Shard {
-		entry := newOutboxEntry(transaction, nonce)
-		e.creditTransfer(&entry)
+		// Reading a temporary OutboxEntry would stall on the forwarding of its unaligned stores, behind all pending cache misses.
+		credit := e.creditAccount(&transaction.Recipient, protocol.ReceiptCredit, transaction.Amount)
+		describeCredit(credit, &transaction.ID, &transaction.Sender, nonce, transaction.Payload)
 	}
 }
 
@@ -185,10 +186,13 @@ func newOutboxEntry(transaction *protocol.Transaction, nonce uint64) protocol.Ou
 // creditTransfer pays a debited transfer to its recipient, and returns the new receipt.
 func (e *execution) creditTransfer(entry *protocol.OutboxEntry) *protocol.Receipt {
 	receipt := e.creditAccount(&entry.Recipient, protocol.ReceiptCredit, entry.Amount)
-	receipt.TransactionID = entry.TransactionID
-	receipt.Counterparty = entry.Sender
-	receipt.Nonce = entry.Nonce
-	receipt.Reference = entry.Reference
+	describeCredit(receipt, &entry.TransactionID, &entry.Sender, entry.Nonce, entry.Reference)
 	describeTestEntry(entry, receipt)
 	return receipt
+}
+
+func describeCredit(credit *protocol.Receipt, transactionID *protocol.Hash, sender *protocol.Address, nonce uint64, reference []byte) {
+	credit.TransactionID = *transactionID
+	credit.Counterparty = *sender
+	credit.Nonce, credit.Reference = nonce, reference
 }

@@ -236,7 +236,9 @@ func (r *Index) visitPrefetchedKeys(segments Queue, firstOffset int, prefetchKey
 // AddKey records a key that the executing block uses.
 func (r *Index) AddKey(recent Key) {
 	r.insertKey(&recent, r.firstSequence+uint32(r.set.CountKeys()))
-	r.added = append(r.added, recent)
+	// A copy of the whole key would stall on the forwarding of the caller's two stores.
+	r.added = append(r.added, Key{AccountIndex: recent.AccountIndex})
+	r.added[len(r.added)-1].PaymentKey = recent.PaymentKey
 }
 
 // FinishBlock appends the keys of the block with blockTime to the queue, and forgets the oldest segments beyond the capacity, unless
@@ -246,6 +248,8 @@ func (r *Index) FinishBlock(blockTime protocol.Timestamp, lifetime time.Duration
 		blockTime, lifetime = 0, 0
 	}
 	change := Change{parent: r.Queue, extended: r.extendQueue(blockTime)}
+	reserveCapacity(&r.set, len(r.added))
+	reserveCapacity(&r.counts, len(r.added))
 	r.added = r.added[:0]
 	count := max(0, len(change.extended)-maxSegmentCount)
 	maxCount := min(len(change.extended)-r.segmentCount, len(change.extended)-len(change.parent)+maxExpiredSegments)
@@ -257,6 +261,16 @@ func (r *Index) FinishBlock(blockTime protocol.Timestamp, lifetime time.Duration
 	change.forgottenCount = count
 	r.Queue = change.GetQueue()
 	return change
+}
+
+// reserveCapacity doubles a large set that two more blocks like this one would fill, beside the hashing of the block. AddKey would move its
+// keys several times as often, in the serial part of the execution.
+func reserveCapacity(set *hashtable.Set, addedCount int) {
+	const minDoubledCount = 1 << 15
+	expectedCount := set.CountKeys() + 2*addedCount
+	if expectedCount >= minDoubledCount && hashtable.FullLoad*expectedCount > maxLoad*set.CountSlots() {
+		set.ReserveCapacity(min(2*expectedCount, protocol.MaxRetainedKeys+2*protocol.MaxBlockTransfers))
+	}
 }
 
 // extendQueue returns queue with the added keys.
