@@ -74,7 +74,7 @@ func (u *upgradeRun) startUpgrade(w *world) {
 	for _, s := range w.shards {
 		u.operate(u, s)
 	}
-	u.checkBlocks()
+	u.repeatChecks()
 }
 
 func (u *upgradeRun) getVersion(h *host) uint64 {
@@ -143,6 +143,7 @@ func (c trackedComponent) Tick(now time.Time) time.Time {
 
 // installRelease restarts the host's process, if it has one. The checkers assume that a gateway returns at once.
 func (u *upgradeRun) installRelease(h *host, isUpgraded bool, downtime time.Duration) {
+	u.checkBlocks() // An activation must be checked against the releases that preceded it.
 	u.logEvent("%s installs a release, upgraded=%t", h, isUpgraded)
 	if u.isUpgraded[h] && !isUpgraded {
 		u.countEvent("rollback")
@@ -238,7 +239,6 @@ func (u *upgradeRun) checkReceipt(s *shard, result *ledger.Result, receipt *prot
 	return true
 }
 
-// checkBlocks repeats itself after checkInterval.
 func (u *upgradeRun) checkBlocks() {
 	for _, s := range u.shards {
 		for _, result := range s.history[u.checkedHeights[s]:] {
@@ -254,7 +254,11 @@ func (u *upgradeRun) checkBlocks() {
 		}
 		u.checkedHeights[s] = len(s.history)
 	}
-	u.RunAfter(checkInterval, u.checkBlocks)
+}
+
+func (u *upgradeRun) repeatChecks() {
+	u.checkBlocks()
+	u.RunAfter(checkInterval, u.repeatChecks)
 }
 
 // checkActivation requires that 90% of committee had the new release in the closing epoch, and two thirds of the gateways at some time.

@@ -32,7 +32,9 @@ func (t *Transition) ApplyNotice(notice *protocol.Notice) error {
 // applyReady accepts a notice at any time in its epoch: a validator can misstate only its own readiness,
 // and a time limit would not prevent that.
 func (t *Transition) applyReady(ready *protocol.Ready) error {
-	if ready.Network != t.network || ready.Shard != t.document.Shard || ready.MaxProtocolVersion < t.document.ProtocolVersion {
+	// A lower version was valid in the epoch before an activation.
+	isOutdated := ready.Epoch == t.document.Epoch && ready.MaxProtocolVersion < t.document.ProtocolVersion
+	if ready.Network != t.network || ready.Shard != t.document.Shard || isOutdated {
 		return fmt.Errorf("%w: ready for shard %d of %s with version %d, expected shard %d of %s and at least version %d", ErrInvalidNotice,
 			ready.Shard, ready.Network, ready.MaxProtocolVersion, t.document.Shard, t.network, t.document.ProtocolVersion)
 	}
