@@ -44,6 +44,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [State sync](state-sync.md)
 - [Sync, relay and block fetching: one state per source, one retry component](sync-sources.md)
 - [Health from reported votes, and one list of conditions](health.md)
+- [Activating a version without a stop](rolling-upgrades.md)
 
 ## Speed and storage
 

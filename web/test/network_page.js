@@ -105,3 +105,16 @@ testInViewports("shards without a listed gateway are unknown", async (page) => {
   await waitForFigures(page, 0, { "Awaiting credit": "unknown" });
   await waitForFigures(page, 1, { "Payments waiting": "unknown" });
 });
+
+testInViewports("the page shows who runs which version, and what the activation waits for", async (page, shards) => {
+  shards[1].members = createMembers(1, [25, 25, 25, 25]);
+  shards[1].members.forEach((member, index) => Object.assign(member, { protocolVersion: index === 0 ? "5" : "6", release: "v0.0.0-20270110141927-0123456789ab+dirty" }));
+  const upgrade = { release: "<b>v6</b>", supportedVersion: "6", activeVersion: "5", targetVersion: "6", supportingStake: "75000", waitsFor: "members" };
+  for (const gateway of shards[1].gateways) gateway.status = { upgrade };
+  await page.goto(pageUrl);
+  await waitForText(page, "shard-1.certifying .upgrade", "Version 6 waits for members: 75.0% of the stake supports it");
+  await page.locator("#shard-1 summary").click();
+  await waitForText(page, "shard-1 tbody", "5 (v0.0.0");
+  await waitForText(page, "shard-1 .releases", "gateway-1-1: version 6 (<b>v6</b>)");
+  await assertFitsViewport(page, "versions");
+});
