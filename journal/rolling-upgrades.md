@@ -10,7 +10,7 @@ stake, ignored gateways and other shards, and could not be withdrawn. Links acce
 | Question | Chosen | Not chosen, and why |
 | --- | --- | --- |
 | What selects the rules | The stake document. The body's tag stays that of version 5. | A tag per version: the leader would choose the rules, and a block of the wrong ones would need another check. |
-| How gateways count | Each member vouches for 2/3 of its `followers`, so the ledger reads only ready notices. | Gateways' keys in the registry, with notices of their own: a second list for the union to maintain, and a new format. The version of the link: a gateway behind an upstream has no link to a validator, and would block the activation for ever. |
+| How gateways count | Each member vouches for 2/3 of its `followers` and an off-site one, so the ledger reads only ready notices. | Gateways' keys in the registry, with notices of their own: a second list for the union to maintain, and a new format. The version of the link: a gateway behind an upstream has no link to a validator, and would block the activation for ever. |
 | A rollback after the announcement | A second notice can only lower the first. | Notices in both directions: without a sequence number a leader could replay the one that it prefers. The price is that a member that is upgraded late in an epoch counts only in the next. |
 | A silent gateway | It prevents an announcement, and withdraws none. | Withdrawing too: a validator that restarts or pauses in the last tenth of a day would postpone the activation by that day. |
 | Which committee needs 90% | Both. | Only the next: gateways do not report to candidates, so after a full turnover nobody would have vouched for them. |

@@ -246,8 +246,8 @@ func TestRollingUpgradeToVersion6(t *testing.T) {
 	n.replaceNodes(*version5Program, n.findNodes("validator-%d-0"))
 	n.replaceNodes(*version5Program, n.findNodes("gateway-%d-0"))
 	n.replaceNodes(*version6Program, n.findNodes("gateway-%d-1"))
-	n.replaceNodes(*version6Program, n.findNodes("gateway-%d-2", 0, 2))
-	n.replaceNodes(*version6Program, n.findNodes("gateway-%d-0"))
+	n.replaceNodes(*version6Program, n.findNodes("gateway-%d-2"))
+	n.replaceNodes(*version6Program, n.findNodes("gateway-%d-0", 0, 2))
 	n.replaceNodes(*version6Program, n.findNodes("validator-%d-3", 1, 2))
 	n.requireNoActivation(health.PrerequisiteMembers, "Version 6 waits for members: 70.0% of the stake supports it")
 	require.Nil(t, n.submitPledge(wallets[0].address))
@@ -261,7 +261,7 @@ func TestRollingUpgradeToVersion6(t *testing.T) {
 	n.replaceNodes(*version6Program, n.findNodes("validator-%d-0", 0, 1))
 	n.waitForActivation(0)
 	n.waitForActivation(1)
-	leftBehind := slices.Concat(n.findNodes("validator-%d-3", 0), n.findNodes("gateway-%d-2", 1))
+	leftBehind := slices.Concat(n.findNodes("validator-%d-3", 0), n.findNodes("gateway-%d-0", 1))
 	for _, node := range leftBehind {
 		n.requireLeftBehind(node)
 	}

@@ -94,7 +94,7 @@ func (r *gatewayReport) explainUpgrade() string {
 		return fmt.Sprintf(" Version %d waits for members: %.1f%% of the stake supports it, and it needs %d%%.",
 			upgrade.TargetVersion, computePercent(upgrade.SupportingStake), protocol.ActivationPercent)
 	case health.PrerequisiteGateways:
-		return fmt.Sprintf(" Version %d waits for gateways: two thirds of them must support it.", upgrade.TargetVersion)
+		return fmt.Sprintf(" Version %d waits for gateways: two thirds, and an off-site one, must support it.", upgrade.TargetVersion)
 	case health.PrerequisiteAnnouncements:
 		return fmt.Sprintf(" Version %d waits for the announcements near the end of the epoch: it has %.1f%% of the stake, and needs %d%%.",
 			upgrade.TargetVersion, computePercent(upgrade.AnnouncedStake), protocol.ActivationPercent)

@@ -27,7 +27,8 @@ const (
 func (n *Node) createUpgradeTracker(context.Context) error {
 	n.Upgrades = upgrade.NewTracker(upgrade.Config{
 		NetworkID: n.Genesis.ComputeNetworkID(), Key: n.Key, Name: n.getName(), Release: GetRelease(), Version: protocol.Version,
-		Network: n.Network, Logger: n.Logger, ListFollowers: func() []peer.ID { return n.role.Directory.ListFollowers() },
+		OffsiteGateways: n.Config.OffsiteGateways,
+		Network:         n.Network, Logger: n.Logger, ListFollowers: func() []peer.ID { return n.role.Directory.ListFollowers() },
 	})
 	return nil
 }

@@ -12,7 +12,7 @@ var (
 	CodeUpgradePending = defineCode("upgrade_pending", SeverityWarning, "the union has resolved a protocol version that this release lacks",
 		"Install the current release. The node stops when that version activates.")
 	CodeGatewaysOutdated = defineCode("gateways_outdated", SeverityWarning,
-		"fewer than 2/3 of the validator's gateways support the protocol version that the union has resolved",
+		"the resolved protocol version lacks the support of 2/3 of the validator's gateways, or of an off-site one",
 		"Upgrade or start the gateways that the details name, or remove retired ones from followers.")
 )
 

@@ -11,21 +11,27 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// computeVersion returns the newest version that this node and two thirds of its followers support, and at least activeVersion.
-// A follower without a current statement counts as silentVersion.
+// computeVersion returns the newest version that this node, two thirds of its followers and an off-site one support, and at least
+// activeVersion. A follower without a current statement counts as silentVersion.
 func (t *Tracker) computeVersion(now time.Time, activeVersion, silentVersion uint64) uint64 {
 	if t.config.Version <= activeVersion {
 		return t.config.Version
 	}
-	var versions []uint64
+	var versions, offsiteVersions []uint64
 	for _, gateway := range t.ListGateways(now) {
 		versions = append(versions, cmp.Or(gateway.ProtocolVersion, silentVersion))
+		if slices.Contains(t.config.OffsiteGateways, gateway.NodeKey) {
+			offsiteVersions = append(offsiteVersions, versions[len(versions)-1])
+		}
 	}
-	if len(versions) == 0 {
-		return t.config.Version
+	version := t.config.Version
+	if slices.Sort(versions); len(versions) > 0 {
+		version = min(version, versions[len(versions)/3])
 	}
-	slices.Sort(versions)
-	return max(activeVersion, min(t.config.Version, versions[len(versions)/3]))
+	if len(offsiteVersions) > 0 {
+		version = min(version, slices.Max(offsiteVersions))
+	}
+	return max(activeVersion, version)
 }
 
 // SelectReadyVersion returns the version of the validator's Ready notice in the epoch of document, and whether registry awaits that

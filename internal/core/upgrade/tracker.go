@@ -33,6 +33,8 @@ type Config struct {
 	Network       peer.VersionedNetwork
 	Logger        *slog.Logger
 	ListFollowers func() []peer.ID // It may be nil.
+	// OffsiteGateways are followers, of which one must survive an activation: the shard's recovery depends on it.
+	OffsiteGateways []peer.ID
 }
 
 type record struct {

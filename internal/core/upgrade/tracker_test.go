@@ -125,6 +125,19 @@ func TestOnlyARollbackWithdrawsAnAnnouncement(t *testing.T) {
 	require.False(t, f.IsLeftBehind(&f.document, &f.registry))
 }
 
+func TestMemberWaitsForAnOffsiteGateway(t *testing.T) {
+	f := newFixture(t)
+	f.config.OffsiteGateways = f.followers[2:]
+	f.startGateway(1, newVersion)
+	f.startGateway(2, newVersion)
+	f.startGateway(3, oldVersion)
+	f.requireNotice(oldVersion)
+	require.Equal(t, health.CodeGatewaysOutdated, f.ListConditions(f.now, &f.document, &f.registry)[0].Code)
+	f.startGateway(2, oldVersion)
+	f.startGateway(3, newVersion)
+	f.requireNotice(newVersion)
+}
+
 func TestCandidateAnnouncesItsOwnVersion(t *testing.T) {
 	f := newFixture(t)
 	f.registry.Validators[0] = protocol.Validator{NodeKey: f.self, Bond: 1, IsAdmitted: true}

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/core/offsite"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/internal/core/upgrade"
 	"github.com/nalora/nalora/internal/verification/byzantine"
@@ -99,8 +100,13 @@ func (l versionedLink) SendVariants(to peer.ID, topic peer.Topic, variants []pee
 
 func (u *upgradeRun) createTracker(p *process) *upgrade.Tracker {
 	h := p.host
+	var offsiteGateways []peer.ID
+	if u.plan.offsiteWait > 0 {
+		offsiteGateways = []peer.ID{h.shard.gateways[0].id}
+	}
 	tracker := upgrade.NewTracker(upgrade.Config{
-		NetworkID: u.networkID, Key: h.nodeKey, Name: h.name, Release: "simulation", Version: u.getVersion(h),
+		OffsiteGateways: offsiteGateways,
+		NetworkID:       u.networkID, Key: h.nodeKey, Name: h.name, Release: "simulation", Version: u.getVersion(h),
 		Network: versionedLink{link{p}, u}, Logger: newLogger(p),
 		ListFollowers: func() []peer.ID { return p.replica.Directory().ListFollowers() },
 	})
@@ -272,7 +278,8 @@ func (u *upgradeRun) checkActivation(s *shard, committee *protocol.Committee) {
 	u.checkFact(TagThreshold, 10*stake >= 9*committee.Document.SumStake(),
 		"shard %d activates with %d of %d stake upgraded", s.id, stake, committee.Document.SumStake())
 	outdated := slices.DeleteFunc(slices.Clone(s.gateways), func(h *host) bool { return u.isUpgraded[h] || u.rolledBackAt[h] > 0 })
-	u.checkFact(TagThreshold, 3*len(outdated) <= len(s.gateways), "shard %d activates with the outdated gateways %v", s.id, outdated)
+	u.checkFact(TagThreshold, 3*len(outdated) <= len(s.gateways) && (u.plan.offsiteWait == 0 || !slices.Contains(outdated, s.gateways[0])),
+		"shard %d activates with the outdated gateways %v", s.id, outdated)
 }
 
 func (u *upgradeRun) findUnconverged() (reason string) {
@@ -304,6 +311,9 @@ func TestUpgradeSeeds(t *testing.T) {
 			random := rand.New(rand.NewPCG(plan.seed, 6))
 			if plan.shards[0].profile != profileRollback { // Its ceremony follows the times of the plan.
 				plan.faultPeriod = 12 * time.Second
+			}
+			if plan.seed%3 != 0 {
+				plan.offsiteWait = offsite.DefaultMaxWait
 			}
 			plan.epochDuration = min(plan.epochDuration, 3*time.Second)
 			for index := range plan.shards {

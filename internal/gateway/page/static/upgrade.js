@@ -26,7 +26,7 @@ export function explainUpgrade(status) {
     case "members":
       return `Version ${targetVersion} waits for members: ${formatShare(supportingStake)} of the stake supports it, and it needs 90%.`;
     case "gateways":
-      return `Version ${targetVersion} waits for gateways: two thirds of them must support it.`;
+      return `Version ${targetVersion} waits for gateways: two thirds, and an off-site one, must support it.`;
     case "announcements":
       return `Version ${targetVersion} waits for the announcements near the end of the epoch: it has ${formatShare(announcedStake)} of the stake, and needs 90%.`;
     case "boundary":
