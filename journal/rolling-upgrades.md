@@ -37,15 +37,16 @@ The guess that the members' timeout was the whole cost was wrong. They changed t
 `scenarios/last-stop.toml` restarts four validators on two cores each and two gateways at once, from fc9d777 to version 5, under 1,500 transfers/s. A wrapper removed `datagram_listen` from the
 configuration of the old program.
 
-STOPTABLE
+[Upgrades](../docs/operate/upgrades.md#from-version-4-or-earlier) has the figures. The benchmark reports `LIVENESS` as violated in the large runs, because it counts a started process as online.
 
-At 12.5 million accounts, the old processes took 1.3 s to exit, and a validator took 4.5 s to read and hash its accounts for the new layout of the tree. Recovery took 0.2 s. Hashing beside the running
+In one run with 12.5 million accounts, the old processes took 1.3 s to exit, and a validator took 4.5 s to read and hash its accounts for the new layout of the tree. Recovery took 0.2 s. Hashing beside the running
 old release could save most of the 4.5 s, but needs twice the memory and a second command, for a size that is 66 times today's. It was not built.
 
 ## What the tests found
 
 - 19 of the first 1,000 simulator seeds logged an error for an honest notice, with two causes. An outdated member announced its version once more between committing the activation and stopping. And a notice
-  of the closing epoch counted as invalid, not stale, on top of the activating block. After both fixes, seeds 5,000 to 5,999 passed, with 1,708 activations, 3,955 rollbacks and 149 nodes left behind.
+  of the closing epoch counted as invalid, not stale, on top of the activating block. After both fixes, seeds 5,000 to 5,999 passed, with 1,708 activations, 3,955 rollbacks and 149 nodes left behind. So did 7,000 to 7,599 with off-site gateways.
 - A seeded bug that lets one gateway suffice survived 439 seeds. The checker ran every 100 ms, by which time the simulated operator had upgraded the gateways that were left behind. It now runs before each installation, and seed 11 catches it.
-- The test with real processes takes 46 to 70 s. Its waits exclude the spans in which a sleep of 10 ms and one durable write took over 50 ms in the test's own process, because a starved machine would otherwise
+- The test with real processes takes 43 to 70 s. Its waits exclude the spans in which a sleep of 10 ms and one durable write took over 50 ms in the test's own process, because a starved machine would otherwise
   fail it. Alone on two cores, the longest wait was 607 ms with those spans and 582 ms without. Two copies on two cores with `GOMAXPROCS=32` passed in 190 s, one of them with 2.2 s and 1.4 s.
+  So did 12 of 12 runs at idle priority under a load average of 130 to 150, whose longest waits with those spans were 0.7 to 2.5 s.
