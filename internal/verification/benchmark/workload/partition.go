@@ -16,8 +16,8 @@ const (
 	phoneWeight = 20
 	// weightPerProcess is the weight per second that one process sustains, given the cores.
 	weightPerProcess = 200_000
-	// waitingPhonesPerProcess keeps their connections within a limit of 20,000 open files.
-	waitingPhonesPerProcess = 5000
+	// waitingPhonesPerProcess keeps their sockets, one per watched gateway, within a limit of 20,000 open files.
+	waitingPhonesPerProcess = 3500
 )
 
 // Share is the part of a Schedule that one load process executes.
