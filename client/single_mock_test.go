@@ -131,7 +131,9 @@ func (g *mockGateway) serveWatch(writer http.ResponseWriter, request *http.Reque
 	}
 	notice := &single.Notice{DelayMillis: uint64((time.Second + fault.resultDelay).Milliseconds())}
 	epoch, _ := strconv.ParseUint(request.URL.Query().Get(single.WatchEpochParameter), 10, 64)
-	failover.Sleep(ctx, blockInterval) // The first block after the stall has then closed an overdue epoch.
+	_ = g.shard.WaitUntil(ctx, func() bool {
+		return fault.claimsResumption || protocol.NewTimestamp(time.Now()) < g.shard.Chain.State.Head().Committee.Document.EndsAt
+	})
 	if hash, err := g.shard.FetchClosingHash(ctx, g.shard.Chain.Shard, epoch); err == nil {
 		notice.ClosingHash = &hash
 	}

@@ -61,9 +61,9 @@ func (s *singleTransfer) StartWatch(gateway dispatch.Gateway) {
 			delay := time.Duration(min(watch.notice.DelayMillis, uint64(maxNoticeDelay.Milliseconds()))) * time.Millisecond
 			_ = failover.Sleep(ctx, failover.AddJitter(delay)) && failover.AwaitLocalDelay(ctx)
 		}
-		s.update(func(time.Time) {
+		s.update(func(now time.Time) {
 			if ctx.Err() == nil {
-				s.machine.HandleWatchEnd(gateway, watch.notice != nil)
+				s.machine.HandleWatchEnd(now, gateway, watch.notice != nil)
 			}
 		})
 	})

@@ -177,8 +177,11 @@ func (a *Attempt) recordFailure(now time.Time, failure *Failure) (delay time.Dur
 	a.route.recordFailure(now, failure.RetryAfter, a.jitter)
 	// A saturated gateway closes a connection before its TLS handshake. In a stall, all waiting phones would retry a failed gateway.
 	// One that accepts no connection has no cost from that, and its failures must not delay the requests to the others.
-	if a.stage == StageHandshaking || now.Before(l.stall.expiresAt) && a.stage >= l.profile.sentStage ||
-		failure.Code == api.RefusalCode_REFUSAL_CODE_OVERLOADED {
+	isOverload := a.stage == StageHandshaking || failure.Code == api.RefusalCode_REFUSAL_CODE_OVERLOADED
+	if !isOverload {
+		a.repeatStandby(now)
+	}
+	if isOverload || now.Before(l.stall.expiresAt) && a.stage >= l.profile.sentStage {
 		// Concurrent attempts count once. After the first, another gateway may have capacity.
 		if l.overloadCount = max(l.overloadCount, a.overloadCount+1); l.overloadCount > 1 {
 			delay = min(minOverloadDelay<<min(2*(l.overloadCount-2), maxDoublings), l.profile.maxOverloadDelay)

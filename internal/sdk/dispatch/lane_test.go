@@ -243,6 +243,21 @@ func TestRefusalBeforeTheArchiveDoesNotCountTwice(t *testing.T) {
 	}
 }
 
+func TestFailedStandbyIsRepeatedBeforeTheProofExpires(t *testing.T) {
+	f, held := startPhone(3, 3, 0)
+	expiresAt := f.now.Add(protocol.StallProofLifetime)
+	held.HandleStall(f.now, expiresAt)
+	held.WatchStall(false)
+	f.HandleWatchEnd(f.now, f.watched[0], true)
+	for range 1 + maxStandbyRetries {
+		standby, _ := f.awaitAttempt()
+		require.True(t, standby.Gateway == f.watched[0] && f.now.Before(expiresAt))
+		standby.HandleFailure(f.now, connectionLost)
+	}
+	f.awaitAttempt()
+	require.Equal(t, expiresAt, f.now)
+}
+
 // Whatever the gateways do, each transfer ends at most once, and honest gateways afterwards end all of them.
 func TestEveryTransferEndsExactlyOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -299,7 +314,7 @@ func (f *fixture) applyRandomEvent(t *rapid.T, gateways []Gateway, endCounts map
 	case event == 9 && isSingle:
 		attempt.HandleRelease(f.now)
 	case isSingle:
-		f.HandleWatchEnd(rapid.SampledFrom(gateways).Draw(t, "watched"), event == 10)
+		f.HandleWatchEnd(f.now, rapid.SampledFrom(gateways).Draw(t, "watched"), event == 10)
 	case event == 8:
 		if attempt.HandleResult(f.now, index) {
 			endCounts[attempt.Transfers[index]]++

@@ -44,7 +44,7 @@ var (
 	// Phone sends one transfer, by datagram or over a connection of its own. Its maxTimeout exceeds the time for which a gateway
 	// holds a request, so a long stall leaves one attempt open.
 	Phone = Profile{
-		stageTimeouts: [...]time.Duration{500 * time.Millisecond, 450 * time.Millisecond, time.Second, 1500 * time.Millisecond},
+		stageTimeouts: [...]time.Duration{500 * time.Millisecond, 450 * time.Millisecond, 700 * time.Millisecond, 1500 * time.Millisecond},
 		maxTimeout:    30 * time.Second, maxRetryDelay: 500 * time.Millisecond, maxOverloadDelay: 5 * time.Second,
 		maxBatchTransfers: 1, maxRouteAttempts: 1, sentStage: StageWaiting, usesDatagrams: true,
 	}

@@ -17,6 +17,7 @@ const (
 	// maxWatchCount bounds the choices of a standby gateway, and the watches at one witness, so that they add little to an overload.
 	maxWatchCount       = 2
 	maxWatchedWitnesses = 4
+	maxStandbyRetries   = 4
 )
 
 // stallState describes the newest verified stall proof.
@@ -28,10 +29,11 @@ type stallState struct {
 
 	// standbyRoute is another operator's, who reports the end of the stall. The gateway that has proved the stall could otherwise
 	// freeze, or withhold the result, until its proof expires.
-	standbyRoute *route
-	standbyCount int
-	isStandbyDue bool
-	standby      *Attempt // The attempt that followed that report.
+	standbyRoute      *route
+	standbyCount      int
+	standbyAt         time.Time // When an attempt is due there, or zero.
+	standby           *Attempt  // The newest such attempt.
+	standbyRetryCount int
 }
 
 func (l *Lane) drawDuration(limit time.Duration) time.Duration {
@@ -84,20 +86,22 @@ func (a *Attempt) WatchStall(needsWitnesses bool) {
 }
 
 // HandleWatchEnd records that the watch at gateway has failed, or has reported that the results of the stall are due.
-func (l *Lane) HandleWatchEnd(gateway Gateway, hasResumed bool) {
+func (l *Lane) HandleWatchEnd(now time.Time, gateway Gateway, hasResumed bool) {
 	if watched := l.findRoute(gateway); watched != nil {
 		watched.isWatched = hasResumed
-		l.stall.isStandbyDue = l.stall.isStandbyDue || hasResumed && watched == l.stall.standbyRoute
+		if hasResumed && watched == l.stall.standbyRoute {
+			l.stall.standbyAt = now
+		}
 	}
 }
 
-// startStandby asks the gateway that has reported the end of the stall. That report is unproved, so it causes only this one attempt,
-// which neither replaces the held one nor is closed by its proofs.
+// startStandby asks the gateway that has reported the end of the stall. That report is unproved, so it causes only this attempt,
+// which neither replaces the held one nor is closed by its proofs, and a few more there if that fails.
 func (l *Lane) startStandby(now time.Time) {
-	if !l.stall.isStandbyDue {
+	if l.stall.standbyAt.IsZero() || !l.isDue(now, pickLatest(l.stall.standbyAt, l.stall.standbyRoute.requestedUntil)) {
 		return
 	}
-	if l.stall.isStandbyDue = false; l.stall.standbyRoute.bit == 0 || l.driver.IsAwaitingWitnesses() {
+	if l.stall.standbyAt = (time.Time{}); l.stall.standbyRoute.bit == 0 || l.driver.IsAwaitingWitnesses() {
 		return
 	}
 	for _, attempt := range l.attempts {
@@ -107,6 +111,14 @@ func (l *Lane) startStandby(now time.Time) {
 		postponedUntil := l.stall.postponedUntil
 		l.stall.standby = l.startAttempt(now, l.stall.standbyRoute, batch)
 		l.stall.postponedUntil = postponedUntil
+	}
+}
+
+// repeatStandby follows a failure of the attempt that is no sign of overload.
+func (a *Attempt) repeatStandby(now time.Time) {
+	if stall := &a.lane.stall; a == stall.standby && a != stall.heldAttempt && stall.standbyRetryCount < maxStandbyRetries {
+		stall.standbyAt = now.Add(scaleDuration(minOverloadDelay<<stall.standbyRetryCount, a.jitter))
+		stall.standbyRetryCount++
 	}
 }
 

@@ -21,6 +21,8 @@ const (
 	minPollInterval, maxPollInterval = 500 * time.Millisecond, 2 * time.Second
 	// stalledPollInterval replaces them in a proven stall. With its jitter it stays below single.StallReportInterval.
 	stalledPollInterval = single.StallReportInterval * 2 / 3
+	// watchPollInterval is that of a watch. With its jitter and two losses it stays below datagram.MaxSilence.
+	watchPollInterval = 18 * time.Second
 	// maxUnansweredCount requests in a row without a reply end the exchange.
 	maxUnansweredCount = 6
 	// maxPromptRepeats bounds the requests that a gateway can cause without a delay.
@@ -75,7 +77,10 @@ func (e *Exchange) Tick(now time.Time) ([]byte, error) {
 		return nil, ErrTimeout
 	}
 	timeout := e.roundTripTime + resultDelay
-	if e.unansweredCount > 0 {
+	if e.hasReply && !e.isPrompt && (e.request.StalledEpoch > 0 || e.request.Watch != nil) {
+		// A gateway that is pushing the results of a stall reads late, and quick repetitions would multiply its backlog.
+		timeout = e.roundTripTime + failover.AddJitter(maxPollInterval)
+	} else if e.unansweredCount > 0 {
 		timeout = e.roundTripTime + failover.AddJitter(min(resultDelay<<(e.unansweredCount-1), maxPollInterval))
 	}
 	if e.isPrompt {
@@ -102,7 +107,7 @@ func (e *Exchange) RecordStall(now time.Time, epoch uint64, expiresAt time.Time)
 func (e *Exchange) schedulePoll(now time.Time) {
 	interval := e.pollInterval
 	if e.request.Watch != nil {
-		interval = stalledPollInterval
+		interval = watchPollInterval
 	} else if !e.request.HasResult {
 		interval = max(interval, min(stalledPollInterval, e.stalledUntil.Sub(now)/2))
 	}

@@ -155,3 +155,13 @@ func TestOnlyARejectionOfThisExchangeEndsIt(t *testing.T) {
 	_, err := f.HandlePacket(f.now, datagram.FormatRejection(&f.id))
 	require.ErrorIs(t, err, datagram.ErrRejected)
 }
+
+func TestUnansweredPollsOfAStallAreSpaced(t *testing.T) {
+	f := newFixture(t)
+	f.deliver(datagram.StageWaiting, "report")
+	f.RecordStall(f.now, 4, f.now.Add(18*time.Second))
+	f.awaitRequest()
+	for range maxUnansweredCount - 1 {
+		require.Greater(t, f.awaitRequest().delay, maxPollInterval)
+	}
+}

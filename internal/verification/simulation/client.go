@@ -170,7 +170,7 @@ func (c *client) StartWatch(gateway dispatch.Gateway) {
 		if s.Now()-s.progress.committedAt > stallProofDelay {
 			c.StartWatch(gateway)
 		} else if gateway.(*endpoint).host != nil {
-			c.update(func(time.Time) { c.lane.HandleWatchEnd(gateway, true) })
+			c.update(func(now time.Time) { c.lane.HandleWatchEnd(now, gateway, true) })
 		}
 	})
 }
