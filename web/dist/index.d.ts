@@ -1,4 +1,4 @@
-import type { Balance, Currency, Entry, KeyResult, Payment, PaymentResult, RecipientStatus, Refund, RefundTotals, RequestState, SignedPayment, SignedRequest, Signer, Tariff, WalletOptions } from "./types.js";
+import type { Authorization, AuthorizationTerms, Balance, Capture, Currency, Entry, KeyResult, Payment, PaymentResult, ProvedPayment, RecipientStatus, Refund, RefundTotals, RequestState, SignedPayment, SignedRequest, Signer, Tariff, WalletOptions } from "./types.js";
 export * from "./types.js";
 /** Returns the Signer of a Web Crypto Ed25519 key pair, whose private key need not be extractable. */
 export declare function createSigner(keys: CryptoKeyPair): Promise<Signer>;
@@ -6,6 +6,8 @@ export declare function createSigner(keys: CryptoKeyPair): Promise<Signer>;
 export declare class Wallet {
     #private;
     readonly address: string;
+    /** The signer's key in hexadecimal, which a payer names in an authorization. */
+    readonly publicKey: string;
     private constructor();
     /** Loads the WebAssembly module and the checkpoint. It contacts no gateway. */
     static open({ signer, storage, ...config }: WalletOptions): Promise<Wallet>;
@@ -59,6 +61,24 @@ export declare class Wallet {
     refund({ originalId, id, amount, maxFee }: Refund, onDebited?: () => void): Promise<PaymentResult>;
     /** Proves how much of a payment to this account it has refunded. */
     getRefundTotals(originalId: string): Promise<RefundTotals>;
+    /** Creates a hold or a mandate once per key. A settled result has the ID for the payee. Repeat the call until the result is final. */
+    authorize(terms: AuthorizationTerms): Promise<KeyResult & {
+        authorizationId?: string;
+    }>;
+    /** Verifies any authorization. Before delivering, a payee checks `guaranteed`, the expiry, and that the reference names its order. */
+    getAuthorization(id: string): Promise<Authorization>;
+    /** Proves the authorizations that this account has given, and that have not closed. */
+    listAuthorizations(): Promise<Authorization[]>;
+    /** Pays all legs or none. Repeat the call unchanged until the result is final. Each of legIds is a payment that can be refunded and proved. */
+    capture(capture: Capture, onDebited?: () => void): Promise<PaymentResult & {
+        legIds: string[];
+    }>;
+    /** Closes any authorization as its payee, or a mandate as its payer. It resolves once that is proved, although a capture may have come first. */
+    release(id: string): Promise<void>;
+    /** Returns a text that proves a settled payment from or to this account to anybody. */
+    exportProof(id: string): Promise<string>;
+    /** Returns the payment that a result of exportProof, or the field `proof` of a file of `nalora proof export`, proves. */
+    verifyProof(proof: string): Promise<ProvedPayment>;
     /** Ends the wallet's requests, also those for payments without a final result. It withdraws nothing. */
     close(): Promise<void>;
 }

@@ -864,7 +864,7 @@ var NaloraError = class extends Error {
 var callbackName = "naloraModuleStarted";
 var stallTimeoutMs = 3e4;
 async function openCompressedModule() {
-  const url = new URL("./nalora-445e5ef85800045b.wasm.xz", import.meta.url);
+  const url = new URL("./nalora-f3544e8407bd018e.wasm.xz", import.meta.url);
   if (url.protocol === "file:") {
     const specifier = "node:fs/promises";
     const { readFile } = await import(
@@ -944,6 +944,19 @@ function decodeResult(result) {
 function decodeRequest(request) {
   return { ...request, amount: BigInt(request.amount), expiresAt: new Date(request.expiresAt) };
 }
+function checkDefined(fields) {
+  for (const [name, value] of Object.entries(fields)) {
+    if (value === null || Number.isNaN(value instanceof Date ? value.getTime() : value) || Array.isArray(value) && value.length === 0) {
+      throw new NaloraError("invalid_input", `${name} is ${Array.isArray(value) ? "empty" : value}, expected a value or undefined`);
+    }
+  }
+  return fields;
+}
+function decodeAuthorization({ id, state, remaining, guaranteed, ...terms }) {
+  const [startsAt, expiresAt, payees] = [new Date(terms.startsAt), new Date(terms.expiresAt), terms.payees.split(" ").filter(Boolean)];
+  const decoded = { id, state, remaining: BigInt(remaining), guaranteed: BigInt(guaranteed) };
+  return state === "closed" ? decoded : { ...decoded, terms: { ...terms, amount: BigInt(terms.amount), startsAt, expiresAt, payees } };
+}
 function convertError({ code, message }) {
   throw new NaloraError(code, message);
 }
@@ -955,9 +968,12 @@ async function createSigner(keys) {
 }
 var Wallet = class _Wallet {
   address;
+  /** The signer's key in hexadecimal, which a payer names in an authorization. */
+  publicKey;
   #module;
   #handle;
-  constructor(module, handle) {
+  constructor(module, handle, publicKey) {
+    this.publicKey = publicKey;
     this.#module = module;
     this.#handle = handle;
     this.address = handle.address;
@@ -971,7 +987,7 @@ var Wallet = class _Wallet {
     };
     const publicKey = Array.from(signer.publicKey, (byte) => byte.toString(16).padStart(2, "0")).join("");
     const module = await loadModule();
-    return new _Wallet(module, await module.openWallet(JSON.stringify({ config, publicKey }), host).catch(convertError));
+    return new _Wallet(module, await module.openWallet(JSON.stringify({ config, publicKey }), host).catch(convertError), publicKey);
   }
   async #callMethod(name, request = {}, callback) {
     const keepAlive = setInterval(() => {
@@ -985,8 +1001,8 @@ var Wallet = class _Wallet {
   }
   /** Catches up with the account's shard and proves the balance. Check `isStale`. */
   async getBalance() {
-    const balance = await this.#callMethod("getBalance");
-    return { ...balance, amount: BigInt(balance.amount), time: new Date(balance.time) };
+    const { reserved, ...balance } = await this.#callMethod("getBalance");
+    return { ...balance, ...reserved !== "-1" && { reserved: BigInt(reserved) }, amount: BigInt(balance.amount), time: new Date(balance.time) };
   }
   /** Proves the fee and the currency. It contacts a gateway once per epoch. */
   async getTariff() {
@@ -1078,6 +1094,51 @@ var Wallet = class _Wallet {
   async getRefundTotals(originalId) {
     const { refunded, refundable, count } = await this.#callMethod("getRefundTotals", String(originalId));
     return { refunded: BigInt(refunded), refundable: BigInt(refundable), count };
+  }
+  /** Creates a hold or a mandate once per key. A settled result has the ID for the payee. Repeat the call until the result is final. */
+  async authorize(terms) {
+    const { key, reference = "", amount, maxFee, startsAt, payees } = checkDefined(terms);
+    const request = {
+      ...terms,
+      key: checkText("key", key),
+      reference: checkText("reference", reference),
+      amount: String(amount),
+      maxFee: maxFee?.toString(),
+      startsAt: startsAt?.getTime(),
+      payees: payees?.map(String)
+    };
+    return this.#callMethod("authorize", request).then(decodeResult);
+  }
+  /** Verifies any authorization. Before delivering, a payee checks `guaranteed`, the expiry, and that the reference names its order. */
+  async getAuthorization(id) {
+    return this.#callMethod("getAuthorization", String(id)).then(decodeAuthorization);
+  }
+  /** Proves the authorizations that this account has given, and that have not closed. */
+  async listAuthorizations() {
+    return (await this.#callMethod("listAuthorizations")).map(decodeAuthorization);
+  }
+  /** Pays all legs or none. Repeat the call unchanged until the result is final. Each of legIds is a payment that can be refunded and proved. */
+  async capture(capture, onDebited) {
+    if (checkDefined(capture).number === 0) {
+      throw new NaloraError("invalid_input", "number is 0, expected 1 or more");
+    }
+    const legs = capture.legs.map(checkDefined).map(({ recipient, amount, reference = "" }) => ({ recipient, amount: String(amount), reference: checkText("reference", reference) }));
+    const request = { ...capture, authorizationId: String(capture.authorizationId), legs, maxFee: capture.maxFee?.toString() };
+    const result = await this.#callMethod("capture", request, onDebited);
+    return decodeResult({ ...result, legIds: result.legIds?.split(" ") ?? [] });
+  }
+  /** Closes any authorization as its payee, or a mandate as its payer. It resolves once that is proved, although a capture may have come first. */
+  async release(id) {
+    await this.#callMethod("release", String(id));
+  }
+  /** Returns a text that proves a settled payment from or to this account to anybody. */
+  async exportProof(id) {
+    return this.#callMethod("exportProof", String(id));
+  }
+  /** Returns the payment that a result of exportProof, or the field `proof` of a file of `nalora proof export`, proves. */
+  async verifyProof(proof) {
+    const payment = await this.#callMethod("verifyProof", checkText("proof", proof));
+    return { ...payment, amount: BigInt(payment.amount), time: new Date(payment.time) };
   }
   /** Ends the wallet's requests, also those for payments without a final result. It withdraws nothing. */
   async close() {

@@ -5,7 +5,7 @@ export interface Host {
     loadItem(key: string): Promise<string | null>;
     saveItem(key: string, value: string): Promise<void>;
 }
-export type MethodName = "getBalance" | "listEntries" | "getTariff" | "generateKey" | "validatePayment" | "checkRecipient" | "pay" | "lookUpKey" | "cancelKey" | "signPayment" | "submitPayment" | "createRequest" | "parseRequest" | "payRequest" | "getRequestState" | "refund" | "getRefundTotals" | "close";
+export type MethodName = "getBalance" | "listEntries" | "getTariff" | "generateKey" | "validatePayment" | "checkRecipient" | "pay" | "lookUpKey" | "cancelKey" | "signPayment" | "submitPayment" | "createRequest" | "parseRequest" | "payRequest" | "getRequestState" | "refund" | "getRefundTotals" | "authorize" | "getAuthorization" | "listAuthorizations" | "capture" | "release" | "exportProof" | "verifyProof" | "close";
 export interface WalletHandle extends Record<MethodName, (request: string, notify: () => void) => Promise<any>> {
     address: string;
     hashKey(key: string): string | undefined;

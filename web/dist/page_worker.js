@@ -1,5 +1,5 @@
 "use strict";
-var define_ASSET_PATHS_default = ["dist/nalora-445e5ef85800045b.wasm.xz", "dist/page-6LRKH74V.js", "dist/page-FVXFWT2P.css"];
+var define_ASSET_PATHS_default = ["dist/nalora-f3544e8407bd018e.wasm.xz", "dist/page-QG2VEMOT.js", "dist/page-DDTIUDC2.css"];
 const documentTimeoutMs = 4e3;
 const cachePrefix = "nalora-wallet ";
 const cacheName = cachePrefix + define_ASSET_PATHS_default.join(" ");

@@ -49,6 +49,8 @@ export interface WalletOptions {
 export interface Balance {
     /** In minor units. */
     amount: bigint;
+    /** What holds have taken from amount, in minor units. It is absent if the gateway's release cannot prove it. */
+    reserved?: bigint;
     /** False if the address is proved to have no account yet. */
     exists: boolean;
     /** True if no gateway proves a block of the last 10 seconds, as on a stalled shard. */
@@ -67,8 +69,9 @@ export interface Balance {
 export interface Entry {
     /** Counts from 1, without a gap. */
     sequence: number;
-    /** A debit is a payment from the account and a credit is one to it. The receipt kinds in the API reference explain the others. */
-    kind: "debit" | "credit" | "rejected" | "cancelled" | "imported" | "void" | "fees" | "release" | "forfeit" | "issued" | "redeemed" | "frozen" | "unfrozen";
+    /** A debit is a payment from the account and a credit is one to it. The receipt kinds in the API reference explain the others.
+     * "unknown" needs a newer release of this package: its balanceChange is 0, whatever its effect was. */
+    kind: "debit" | "credit" | "rejected" | "cancelled" | "imported" | "void" | "fees" | "release" | "forfeit" | "issued" | "redeemed" | "frozen" | "unfrozen" | "authorization_opened" | "authorization_captured" | "authorization_closed" | "unknown";
     time: Date;
     /** The transaction. */
     id: string;
@@ -84,6 +87,10 @@ export interface Entry {
     reason?: string;
     /** `hashKey` of the key that this account used. */
     keyHash?: string;
+    /** Present in the three kinds of an authorization. */
+    authorizationId?: string;
+    /** The debit or credit is one leg of a capture. */
+    isCapture?: boolean;
 }
 /** How people read amounts. One major unit is 10 ** decimals minor units. */
 export interface Currency {
@@ -148,6 +155,70 @@ export interface RefundTotals {
     refundable: bigint;
     /** The number of refunds, including rejected ones. */
     count: number;
+}
+/** Lets a key collect from the account. */
+export interface AuthorizationTerms {
+    /** As in Payment. Store it before the call. */
+    key: string;
+    /** A hold reserves amount, and only its payee can release it. A mandate reserves nothing, and its payer can revoke it. */
+    type: "hold" | "mandate";
+    /** The payee's `Wallet.publicKey`. */
+    captureKey: string;
+    /** In minor units: the sum of all captures, or with a period of those in each. */
+    amount: bigint;
+    reference?: string;
+    /** The default is 7 days for a hold, and 366 for a mandate. */
+    validForMs?: number;
+    startsAt?: Date;
+    periodSeconds?: number;
+    periodMonths?: number;
+    /** The SHA-256 hash, in hexadecimal, of the 32 bytes that a capture of the hold must disclose. */
+    hashLock?: string;
+    /** The only addresses that captures can pay. By default the payee chooses any. */
+    payees?: string[];
+    maxFee?: bigint;
+}
+/** The verified state of an authorization. Amounts are minor units. */
+export interface Authorization {
+    id: string;
+    state: "open" | "expired" | "closed";
+    /** What captures can take now, at most. */
+    remaining: bigint;
+    /** What this wallet can collect until the expiry, unless the union freezes the payer. It is 0 for a mandate or a hash lock. */
+    guaranteed: bigint;
+    /** Absent once it is closed. */
+    terms?: Pick<AuthorizationTerms, "type" | "captureKey" | "amount" | "periodSeconds" | "periodMonths" | "hashLock"> & {
+        payer: string;
+        reference: string;
+        startsAt: Date;
+        expiresAt: Date;
+        payees: string[];
+        nextNumber: number;
+    };
+}
+export interface Capture {
+    authorizationId: string;
+    /** Counts the captures from 1 without gaps, and one number pays once. Without it this is the only capture, and it is final. */
+    number?: number;
+    /** 1 to 8 payments. Each recipient, by default this wallet, gets its amount minus the fee. */
+    legs: {
+        recipient?: string;
+        amount: bigint;
+        reference?: string;
+    }[];
+    /** Closes the authorization, and returns the rest of a hold. */
+    isFinal?: boolean;
+    preimage?: string;
+    /** Of each leg. */
+    maxFee?: bigint;
+}
+export interface ProvedPayment {
+    id: string;
+    sender: string;
+    recipient: string;
+    amount: bigint;
+    reference: string;
+    time: Date;
 }
 /** Store it as JSON until its result is final. Submitting it again can never pay twice. */
 export interface SignedPayment {
