@@ -62,6 +62,9 @@ func (r *recordRead) run(ctx context.Context, readBalance func(context.Context) 
 			return balance, records.(*protocol.Records), err
 		}
 	}
+	if err == nil && !r.isOptional {
+		err = errNoRecords
+	}
 	return balance, nil, err
 }
 
@@ -135,7 +138,7 @@ func (a *Account) readAuthorization(ctx context.Context, id protocol.Authorizati
 	// The payer may have had its result from a gateway that is further ahead.
 	for attempt, readBalance := range []func(context.Context) (*Balance, error){reader.GetBalance, reader.AwaitBalance} {
 		balance, records, err := read.run(ctx, readBalance)
-		if errors.Is(err, protocol.ErrAuthorizationWithheld) && ctx.Err() == nil {
+		if errors.Is(err, protocol.ErrAuthorizationWithheld) && ctx.Err() == nil && !IsOutage(err) {
 			break
 		} else if err != nil {
 			return nil, err

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -69,6 +70,18 @@ func TestHoldIsVerifiedSplitRefundedAndProved(t *testing.T) {
 	}
 	require.Equal(t, []any{"credit", "authorization_opened", "authorization_closed", "debit", "debit", "credit", "credit"}, kinds)
 	require.Subset(t, statement["summary"], map[string]any{"opening_balance": "0", "closing_balance": "797"})
+	require.Equal(t, getLeg(captured, 0)["id"], user.runJSON(append(asPayer, "status", "--nonce", "3000000000001")...)["id"])
+
+	user.writeFile("firms.csv", fmt.Sprintf("address,firm\n%s,Shop\n%s,Courier\n", getLeg(captured, 0)["recipient"], courier))
+	user.waitUntil("the export has the legs and their refunds", func() bool {
+		require.NoError(t, os.RemoveAll(user.joinPath("export")))
+		user.runCommand("audit", "net/gateway-0-0/config.toml", "net/gateway-1-0/config.toml", "--export", "export", "--accounts",
+			"firms.csv")
+		positions, err := os.ReadFile(user.joinPath("export", "positions.csv"))
+		require.NoError(t, err)
+		return strings.Contains(string(positions), ",Shop,1,9,1,199,190,1\n") && strings.Contains(string(positions),
+			",Courier,1,9,1,19,10,1\n")
+	})
 }
 
 func TestMandateHashLockAndExpiry(t *testing.T) {
@@ -157,4 +170,36 @@ func TestCapturesAndReleasesFromSeveralHostsAgree(t *testing.T) {
 	} {
 		require.Equal(t, "invalid_request", hosts[0].sendRequest(t, paths[0]+"/captures", "", body)["code"], body)
 	}
+}
+
+func TestQuorumGivesAndRevokesAMandateThatOutlastsItsLimit(t *testing.T) {
+	user := newTerminal(t)
+	user.startDevnet("--shards", "1", "--gateways", "1")
+	firm := user.createWallet("firm.key", "0")
+	user.createWallet("officer.key", "0")
+	user.createWallet("shop.key", "0")
+	user.runCommand("wallet", "send", firm, "1000")
+	executeOrder := func(path, approver string) {
+		user.runCommand("order", "approve", path, "--wallet", approver)
+		user.runCommand("order", "submit", path)
+	}
+	user.runCommand("order", "propose", "quorum.json", "--account", firm, "--nonce", "1", "--threshold", "1",
+		"--quorum-key", readPublicKey(user, "officer.key"), "--operating-key", readPublicKey(user, "firm.key"), "--daily-limit", "10")
+	executeOrder("quorum.json", "firm.key")
+	authorize := []string{"wallet", "authorize", readPublicKey(user, "shop.key"), "500", "--wallet", "firm.key"}
+	user.requireFailure("daily_limit", authorize...)
+	limited := user.runJSON(append(authorize, "--mandate")...)["authorization_id"].(string)
+	user.requireFailure("exceeds the daily limit", "wallet", "capture", limited, "11", "--wallet", "shop.key")
+	user.runCommand("wallet", "release", limited, "--wallet", "shop.key")
+
+	require.Contains(t, user.runCommand(append(authorize, "--period", "1mo", "--order", "mandate.json")...),
+		"authorize a mandate of 500 minor units every 1 month for the key "+readPublicKey(user, "shop.key"))
+	executeOrder("mandate.json", "officer.key")
+	given := user.runJSON("wallet", "authorizations", "--wallet", "firm.key")["authorizations"].([]any)
+	id := given[0].(map[string]any)["authorization_id"].(string)
+	user.runCommand("wallet", "capture", id, "400", "--number", "1", "--wallet", "shop.key")
+	require.Contains(t, user.runCommand("wallet", "release", id, "--order", "release.json", "--wallet", "firm.key"),
+		"release the authorization "+id)
+	executeOrder("release.json", "officer.key")
+	require.Equal(t, "closed", user.runJSON("wallet", "authorizations", id)["state"])
 }

@@ -154,12 +154,15 @@ func (s *Service) GetNonceReceipt(ctx context.Context, request *api.GetNonceRece
 	isKeyed := nonce > protocol.KeyedNonceBase && nonce-protocol.KeyedNonceBase <= countPaymentKeys(account)
 	isOrder := account != nil && account.Controls != nil &&
 		nonce > protocol.OrderNonceBase && nonce-protocol.OrderNonceBase <= account.Controls.OrderCount
-	if !isKeyed && !isOrder && (account == nil || account.Nonces.IsUnused(nonce)) {
+	isLeg := account != nil && nonce > protocol.CaptureNonceBase // The account does not count those, so only the search can tell.
+	if !isKeyed && !isOrder && !isLeg && (account == nil || account.Nonces.IsUnused(nonce)) {
 		return nil, cmp.Or(s.finder.CheckFollowing(),
 			fmt.Errorf("%w: nonce %d is unused at height %d", receiptstore.ErrNotFound, nonce, state.View.Tip.Header.Height))
 	}
 	proof, summary, err := s.findReceipt(ctx, state.View, lookup.ReceiptQuery{Account: token.Address, Nonce: nonce})
-	if err != nil {
+	if err != nil && isLeg {
+		return nil, err
+	} else if err != nil {
 		return nil, lookup.RejectAbsence(err)
 	}
 	return &api.GetNonceReceiptResponse{ReceiptProof: proof, Receipt: summary}, nil

@@ -85,3 +85,31 @@ func TestStatementAcrossTheEndOfDaylightSavingTimeKeepsItsDates(t *testing.T) {
 	require.Equal(t, []string{"<Dt>2026-10-01", "<Dt>2026-10-31", "<Dt>2026-10-01", "<Dt>2026-10-31"},
 		regexp.MustCompile(`<Dt>[\d-]+`).FindAllString(output.String(), -1))
 }
+
+func TestStatementBooksACaptureAsADirectDebitAndAHoldAsNoPayment(t *testing.T) {
+	start := time.Date(2027, 5, 31, 0, 0, 0, 0, time.UTC)
+	accounts, err := iso20022.ReadAccounts(strings.NewReader("iban,address\nGB82WEST12345698765432," + protocol.Address{}.String()))
+	require.NoError(t, err)
+	writer, err := iso20022.NewStatementWriter(accounts, protocol.Currency{Code: "EUR", Decimals: 2}, start, time.UTC)
+	require.NoError(t, err)
+	defer writer.Close()
+	for _, receipt := range []protocol.Receipt{
+		{Kind: protocol.ReceiptDebit, Operation: protocol.KindAuthorize},
+		{Kind: protocol.ReceiptRelease, Operation: protocol.KindRelease},
+		{Kind: protocol.ReceiptDebit, Nonce: protocol.CaptureNonceBase + 1},
+		{Kind: protocol.ReceiptCredit, Nonce: protocol.CaptureNonceBase + 1},
+	} {
+		receipt.Amount, receipt.Reference = 5, []byte("EREF+E-1")
+		receipt.TransactionID, receipt.Time = protocol.Hash{9}, protocol.NewTimestamp(start)
+		require.NoError(t, writer.AddEntry(&receipt))
+	}
+	var output bytes.Buffer
+	require.NoError(t, writer.Finish(&output, iso20022.Statement{Start: start, End: start.AddDate(0, 0, 1)}, start))
+	var statement struct {
+		Families    []string `xml:"BkToCstmrStmt>Stmt>Ntry>BkTxCd>Domn>Fmly>Cd"`
+		EndToEndIDs []string `xml:"BkToCstmrStmt>Stmt>Ntry>NtryDtls>TxDtls>Refs>EndToEndId"`
+	}
+	require.NoError(t, xml.Unmarshal(output.Bytes(), &statement))
+	require.Equal(t, []string{"NTAV", "NTAV", "RDDT", "IDDT"}, statement.Families)
+	require.Equal(t, []string{"NOTPROVIDED", "NOTPROVIDED", "E-1", "E-1"}, statement.EndToEndIDs)
+}
