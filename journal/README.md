@@ -86,6 +86,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [The cost of a phone's transfer](phones.md)
 - [Phones in a long stall](phones-in-a-stall.md)
 - [Datagrams for returning wallets](datagrams.md)
+- [Admitting datagrams: cost, overload and floods](datagram-admission.md)
 - [Many firms' clients, retries and overload at one gateway](many-firms.md)
 - [Admission by the gateway's own saturation](admission.md)
 - [Refusing handshakes, and what else a connection costs](handshake-overload.md)

@@ -33,6 +33,8 @@ that were asked during the stall 4 to 8 s.
 
 ## Result
 
+These are the first version's figures. [Admitting datagrams](datagram-admission.md) has what followed.
+
 A quiet 32-core machine, 25 validators, one-core gateways, 1,560 payments/s from the SDK with a round trip of 80 ms, alternately. The CPU time includes following the chain. 35822259 was measured before its last rebase.
 
 | Phones | Gateways | µs per payment | p50 in ms |

@@ -44,3 +44,16 @@ which has no payment keys. So more cores for the validators gain little until th
 
 A source served all downloads from 24 MiB/s, which is how fast a chain grows at 120,000 per second. A gateway that restarted under that load could not have gained on the tip.
 That was found by reading, and each block now adds its size to the budget.
+
+## Version 5
+
+Single runs of `realistic-shard.toml` with fewer validators, on 16 threads of a shared Zen 5 machine. The clients still opened a stream per batch.
+
+| Gateways | Settled per second; p99 | Each gateway's µs per transfer of the shard | Its memory |
+| --- | --- | --- | --- |
+| Three of two cores, saturated | 184,000; 1,086 ms | 9.8, of which 2.9 on the event loop | 863 MiB |
+| Two of four cores, beside 3,200 balance reads a second with a p99 of 62 ms | 146,000 of 150,000; 340 ms | 18 | 505 MiB |
+
+So two cores limit a shard about where one-core validators do, and four do not. The profile is flat: execution is 20%, HTTP/2 about 15%, the receipt store 14%, admission's signatures 7%, the collector 6% and the result cache 5%.
+Nothing in it was changed. A gateway writes 700 bytes per transfer, against a validator's 250, and sends each batch to all members, which was 92 MB/s at 74,000/s on [separate machines](one-shard-on-separate-machines.md).
+At the target it therefore needs a link of 1 Gbit/s, and a retention or an archive.

@@ -30,7 +30,8 @@ The rule needs no estimate of latency and no hint from an untrusted gateway, and
 Without a bound on the wait, a gateway with a backlog got no batch for over 2 s and looked silent, in 2 of 200 runs of `TestBacklogAtAllGatewaysMovesNoTransferEarly`. With 0.5 s it was 0 of 600.
 
 **What remains.** The gateway stays saturated with 300 clients: a request costs about 0.2 ms, mostly in HTTP/2, and the latency rises until their number fits. One bidirectional stream per firm should cost a fraction of that.
-It was not built, because nginx's `proxy_pass` is half-duplex, so it would be a second mechanism beside this one.
+It was built later as `Exchange`, beside `Submit`, because nginx's `proxy_pass` is half-duplex. Each of its requests waits on a goroutine in the loop that `Submit` uses, so a retry's lookup delays no other.
+With it 300 clients settled 24,772, 24,699 and 24,675 of 25,000/s, with a p99 of 162, 216 and 184 ms, at 73 µs per transfer.
 
 ## Retries
 

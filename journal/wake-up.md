@@ -56,3 +56,13 @@ One shard of the fleet: 12,500 wallets on 28 one-core machines, and six gateways
 
 Witnesses could sign the closing hash, and the first gateway could relay their signatures. That would leave one connection of three. But
 every wallet would need witness keys that stay secret for 18 months, and a lying gateway could choose its witnesses and hide dissent.
+
+## Version 5 misses 2 ms
+
+`wake-shard.toml` cost the gateways 3.6, 4.1 and 5.4 ms per wallet at 19528d2f, against 3.9, 4.1 and 4.4 at fc9d777, alternately on a 32-core Zen 3 machine. Its host disturbed the last figure of each.
+A Zen 5 took 2.1 ms. Of that, the three TLS handshakes are 60%, their connections 20% and the handlers 17%. The chain and the closing hash were immutable and cacheable already.
+
+- A witness's answer is public, so P-256 alone would do, for an estimated 15% less. But that connection now also brings the witness's ticket, whose keys would lose their post-quantum secrecy.
+- `SecP256r1MLKEM768` has a cheaper classical half in Go than `X25519MLKEM768`. A reverse proxy without it would silently negotiate no post-quantum exchange.
+- Only removing the witnesses' handshakes reaches the goal. A witness could sign a Merkle tree of its askers' nonces with its certificate's key, once per 20 ms, and reply by datagram. That keeps the wallet's choice of witnesses, and the
+  same trust. It is a new protocol that needs a review, and a gateway behind a proxy lacks the key, so it was not built.

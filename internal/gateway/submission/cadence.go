@@ -8,7 +8,7 @@ import (
 
 const (
 	// CadenceInterval is the time between two groups of single requests. A group shares a signature check, a batch and a block, which
-	// halves a gateway's CPU time per payment: see journal/datagrams.md.
+	// halves a gateway's CPU time per payment: see journal/datagram-admission.md.
 	CadenceInterval = 20 * time.Millisecond
 	// minCadenceRate is the rate per second from which a group has enough requests to be worth the wait.
 	minCadenceRate = 200
