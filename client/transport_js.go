@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"strings"
@@ -31,7 +32,10 @@ var (
 
 type shardLanes struct{}
 
-func (c *Client) openLanes(_, _ protocol.ShardID) (*shardLanes, error) { return nil, c.ctx.Err() }
+func (c *Client) openLanes(shard, _ protocol.ShardID) (*shardLanes, error) {
+	_, err := c.GetCheckpoint(shard)
+	return nil, cmp.Or(context.Cause(c.ctx), err)
+}
 
 // admitToLane is called only if the client is closed.
 func (*Client) admitToLane(*transfer) error { return ErrClosed }

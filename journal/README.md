@@ -107,6 +107,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Witnesses prove what they know](witness-rule.md)
 - [Gateway discovery from a list that the union signs](gateway-discovery.md)
 - [Balances that proofs do not disclose](privacy.md)
+- [One state machine for the client](client-state-machine.md)
 - [SDK: batching, failover and stalls](sdk-retries.md)
 - [Payment keys](payment-keys.md)
 - [The recent payment keys of a shard](recent-keys.md)

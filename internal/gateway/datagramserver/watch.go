@@ -14,8 +14,10 @@ import (
 const (
 	// minNoticeDelay is the time after a stall's first block in which a gateway without a backlog delivers a waiting result.
 	minNoticeDelay = time.Second
-	// exchangeCost estimates the CPU time of pushing a result.
-	exchangeCost = 60 * time.Microsecond
+	// exchangeCost estimates the CPU time of a push after a stall, with its share of the blocks and the polls.
+	exchangeCost = 100 * time.Microsecond
+	// minBacklogWatches tells the end of a stall from a stranger's watch.
+	minBacklogWatches = 1024
 	// catchUpInterval is how often a gateway that has no view yet checks for one.
 	catchUpInterval = 100 * time.Millisecond
 )
@@ -86,7 +88,9 @@ func (s *Server) releaseWatches() {
 		}
 		if watches := s.table.takeWatches(); len(watches) > 0 {
 			s.backlogCount.Store(int64(s.table.countExchanges()))
-			s.queue.pushNotices(watches)
+			if s.queue.pushNotices(watches); len(watches) >= minBacklogWatches {
+				s.config.Limiter.RecordBacklog()
+			}
 		}
 	}
 }
