@@ -18,8 +18,6 @@ import (
 const (
 	// minWatchInterval separates the requests of one watch.
 	minWatchInterval = time.Second
-	// maxNoticeDelay bounds single.Notice.DelayMillis. It exceeds the time in which one core sends a full table's results.
-	maxNoticeDelay = 10 * time.Second
 	// A waiting client asks its witnesses from a time between these before the end of the epoch.
 	minWitnessLead, maxWitnessLead = 2 * time.Minute, 10 * time.Minute
 	// A client that has its result asks for a missing notice again after noticePollDelay, and by another request after noticeTimeout.
@@ -58,7 +56,7 @@ func (s *singleTransfer) StartWatch(gateway dispatch.Gateway) {
 			watch.notice = witness.watchByRequests(ctx, watch)
 		}
 		if close(watch.done); watch.notice != nil {
-			delay := time.Duration(min(watch.notice.DelayMillis, uint64(maxNoticeDelay.Milliseconds()))) * time.Millisecond
+			delay := time.Duration(min(watch.notice.DelayMillis, uint64(maxWitnessDelay.Milliseconds()))) * time.Millisecond
 			_ = failover.Sleep(ctx, failover.AddJitter(delay)) && failover.AwaitLocalDelay(ctx)
 		}
 		s.update(func(now time.Time) {
