@@ -68,14 +68,14 @@ type versionGuard struct {
 
 func (n *Node) startVersionGuard(stop context.CancelCauseFunc) *versionGuard {
 	guard := &versionGuard{Node: n, stop: stop, recordedVersion: protocol.FirstRollingVersion}
-	// No block of the next epoch is executed or stored before the listeners of the closing block have returned.
+	// No block of the next epoch is executed before the listeners of the closing block have returned.
 	n.observed.OnCommit(func(now time.Time, _ []*ledger.Result, _ *protocol.CertifiedHeader) { guard.checkVersion(now) })
 	return guard
 }
 
 // checkVersion also reads the directory, which verifies epoch changes that the chain has not reached and perhaps cannot decode.
 func (g *versionGuard) checkVersion(now time.Time) {
-	document := &g.observed.GetCommitted().Committee.Document
+	document := &cmp.Or(g.observed.GetStoredCommittee(), g.observed.GetCommitted().Committee).Document
 	if newest := &g.role.Directory.GetCommittee(g.Config.Shard).Document; newest.ProtocolVersion > document.ProtocolVersion {
 		document = newest
 	}
