@@ -20,8 +20,8 @@
 
 **Cost.** A validator whose clock is behind consents only once it reaches the order's time.
 
-**Limit, by reading.** If the clocks of most of the stake are slow during the ceremony, or were ahead on the abandoned branch, abandoned blocks can still be newer than the order. A node that holds them and is not named
-as lost then halts only within its own epoch: `TestKnownIssueUnnamedNodeMissesAnOlderOrder`.
+**Limit, by reading.** If the clocks of most of the stake are slow during the ceremony, or were ahead on the abandoned branch, abandoned blocks can still be newer than the order. A node that held them and was not named
+as lost then halted only within its own epoch. [Version 5](../restart-counter.md) removes that limit, and the rejection above for slices.
 
 **Tests.** `TestOrderWithAWrongTimeIsRefusedAndDelaysNoLaterOne` and `TestLostNodeHaltsAloneAlthoughItsBlocksAreNewerThanTheOrder` fail at d5cf291, the second only for a later epoch. `TestClockOffsetIsMeasuredThroughGateways` covers the median.
 The finder's two scripts pass.

@@ -12,6 +12,6 @@ updating that header, so the validator waited for a marker that its state had al
 The other uses of the credited header take it as a lower bound, which an outdated one still is.
 
 **Left.** A validator whose snapshot skips the slice of the order's block itself does not require the marker. That matters only if the block closes its epoch, the abandoned blocks have times after
-the order, and a quorum of the destination has joined by such a snapshot before the marker is credited. `TestKnownIssueSnapshotSkipsAnOrdersClosingSlice` shows it for one validator.
+the order, and a quorum of the destination has joined by such a snapshot before the marker is credited. Version 5 [decides by the view instead](../restart-counter.md), and requires no marker.
 
 **Tests.** `TestSnapshotThatSkipsTheRestartMarkerDoesNotStopCredits`, whose two cases both fail without the fix. The seed passes.

@@ -26,12 +26,11 @@ type revocation struct {
 // isRevoked reports whether the order can no longer take effect.
 func (r *orderRecord) isRevoked() bool { return r.revocations[r.Shard].isProved }
 
-// precedesRestart reports whether source is of the order's shard, not before its epoch, and older than its view. A shard that
-// has bypassed the order stays below that view, so in a later epoch the block must also be older than the order.
+// precedesRestart reports whether source is of the order's shard, not before its epoch, and older than its view. Once the order has
+// taken effect, every later epoch begins with that view. A shard that has bypassed it stays below, which only a revocation shows.
 func (r *orderRecord) precedesRestart(source *protocol.CertifiedHeader) bool {
 	vote := &source.Certificate.Vote
-	return vote.Shard == r.Shard && vote.View < r.view &&
-		(vote.Epoch == r.Epoch || (vote.Epoch > r.Epoch && source.Header.Time < r.IssuedAt))
+	return vote.Shard == r.Shard && vote.Epoch >= r.Epoch && vote.View < r.view
 }
 
 // matchOrders reports whether predicate holds for an order that affects shard, and that shard has not revoked. It then asks for that.
@@ -151,6 +150,12 @@ func (r *orderRecord) isBypassedBy(last *protocol.CertifiedHeader) bool {
 	return vote.Epoch == r.Epoch && vote.View < r.view && (vote.View > r.BlockView || last.Header.IsClosing())
 }
 
+// isOutlivedBy reports whether header, which may be nil, is of a later epoch and below the order's view. Its branch has bypassed the
+// order, or has used it before version 4, when every epoch began with view 1.
+func (r *orderRecord) isOutlivedBy(header *protocol.CertifiedHeader) bool {
+	return header != nil && header.Header.Epoch > r.Epoch && r.precedesRestart(header)
+}
+
 // revokeCreditedOrders finds the orders of other shards that a credited header has bypassed. That needs no response of their members.
 // A shard that an order names as stalled may have credited an abandoned header, whose time can be ahead of the order.
 func (c *Checker) revokeCreditedOrders() {
@@ -158,7 +163,8 @@ func (c *Checker) revokeCreditedOrders() {
 		if slices.Contains(record.StalledShards, c.shard) && !record.isRevocationSaved {
 			continue
 		}
-		if newest := c.credited[record.Shard]; record.isBypassedBy(newest) && newest.Header.Time >= record.IssuedAt {
+		newest := c.credited[record.Shard]
+		if (record.isOutlivedBy(newest) || record.isBypassedBy(newest)) && newest.Header.Time >= record.IssuedAt {
 			record.revocations[record.Shard].isProved = true
 		}
 	}
@@ -189,8 +195,9 @@ func (c *Checker) serveRevocation(requester peer.ID, order *ceremony.Order) {
 	record := cmp.Or(c.findOrder(protocol.HashValue(&order.Content)), newOrderRecord(order))
 	hasContinued := order.Shard != c.shard && c.config.IsRecovered != nil && c.config.IsRecovered() &&
 		!c.mayHoldRevertedCredit(record, c.config.Chain.GetCommitted().Header.Time)
+	isOutlived := record.isOutlivedBy(c.config.Chain.Tip())
 	c.runForPeer(requester, func() {
-		if hasContinued || (order.Shard == c.shard && record.isBypassedBy(c.readLastHeader(order.Epoch))) {
+		if hasContinued || isOutlived || (order.Shard == c.shard && record.isBypassedBy(c.readLastHeader(order.Epoch))) {
 			c.sendMessage(requester, &message{revokedOrderHash: &record.hash})
 		}
 	}, func() {})

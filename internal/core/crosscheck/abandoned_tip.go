@@ -16,7 +16,8 @@ import (
 const maxLiveTipOffset = 3 * time.Second
 
 // listRevertingOrders returns the orders of this shard that would revert the tip and may have taken effect. A block after an order's
-// time suggests a bypass, but rests on clocks. So a node that the order names as lost accepts that only of a live tip.
+// time suggests a bypass, but rests on clocks. So a node accepts that only of a live tip, or, unless the order names it as lost, once the
+// keys of the order's epoch are no longer bonded.
 func (c *Checker) listRevertingOrders() []*orderRecord {
 	tip := c.config.Chain.Tip()
 	return slices.DeleteFunc(slices.Clone(c.orders), func(record *orderRecord) bool {
@@ -24,7 +25,8 @@ func (c *Checker) listRevertingOrders() []*orderRecord {
 			return true
 		}
 		isLive := c.tickedAt.Sub(tip.Header.Time.Time()).Abs() <= maxLiveTipOffset
-		return (tip.Header.Time >= record.IssuedAt || record.isRevoked()) && (isLive || !slices.Contains(record.LostNodes, c.config.Self))
+		isUnbonded := tip.Header.Epoch > record.Epoch+protocol.UnbondingEpochs && !slices.Contains(record.LostNodes, c.config.Self)
+		return (tip.Header.Time >= record.IssuedAt || record.isRevoked()) && (isLive || isUnbonded)
 	})
 }
 

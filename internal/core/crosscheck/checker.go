@@ -80,7 +80,6 @@ type Checker struct {
 	network protocol.NetworkID
 
 	credited       creditedHeaders
-	outboxSizes    []uint64        // By source shard, the size of its outbox under its element of credited.
 	discarded      creditedHeaders // The newest of the buffered slices that an order has dropped.
 	creditedLog    creditedLog
 	previousTip    *protocol.CertifiedHeader // The tip before the commit in progress, or nil.
@@ -111,7 +110,7 @@ func Open(config Config) (*Checker, error) {
 	committed := config.Chain.GetCommitted()
 	c := &Checker{
 		config: config, shard: committed.Header.Shard, network: committed.Header.Network, busyPeers: map[peer.ID]bool{},
-		credited: make(creditedHeaders, len(committed.Channels)), outboxSizes: make([]uint64, len(committed.Channels)),
+		credited:       make(creditedHeaders, len(committed.Channels)),
 		abandonedPeers: map[peer.ID]bool{},
 		discarded:      make(creditedHeaders, len(committed.Channels)), outboxQueries: make([]outboxQuery, len(committed.Channels)),
 		survey: surveyState{forwardedAt: map[surveyRequest]time.Time{}, responses: map[peer.ID]surveyResponse{}},
@@ -132,7 +131,6 @@ func Open(config Config) (*Checker, error) {
 func (c *Checker) handleCommit(_ time.Time, results []*ledger.Result, tip *protocol.CertifiedHeader) {
 	for _, result := range results {
 		c.credited.addSlices(result.Block.Body.Slices)
-		raiseOutboxSizes(c.outboxSizes, result.Block.Body.Slices)
 	}
 	c.revokeCreditedOrders()
 	c.saveCreditedHeaders()

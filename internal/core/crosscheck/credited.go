@@ -29,20 +29,10 @@ type creditedLog struct {
 type creditedRecord struct {
 	height  uint64 // The headers cover the blocks up to it.
 	headers creditedHeaders
-	// outboxSizes holds, by source shard, the size of its outbox under its element of headers.
-	outboxSizes []uint64
 }
 
 func newCreditedRecord(shardCount int) creditedRecord {
-	return creditedRecord{headers: make(creditedHeaders, shardCount), outboxSizes: make([]uint64, shardCount)}
-}
-
-// raiseOutboxSizes raises sizes, which is indexed by source shard, to the outbox sizes that added proves.
-func raiseOutboxSizes(sizes []uint64, added []protocol.Slice) {
-	for index := range added {
-		source := added[index].Source.Header.Shard
-		sizes[source] = max(sizes[source], added[index].Channel.Channel.Outbox.Size)
-	}
+	return creditedRecord{headers: make(creditedHeaders, shardCount)}
 }
 
 func (r *creditedRecord) Code(c *codec.Codec) {
@@ -51,7 +41,8 @@ func (r *creditedRecord) Code(c *codec.Codec) {
 	codec.List(c, (*[]*protocol.CertifiedHeader)(&r.headers), protocol.MaxShards, func(header **protocol.CertifiedHeader, c *codec.Codec) {
 		codec.Optional(c, header, (*protocol.CertifiedHeader).Code)
 	})
-	codec.List(c, &r.outboxSizes, protocol.MaxShards, func(size *uint64, c *codec.Codec) { c.Varint(size) })
+	var outboxSizes []uint64 // Only version 4 used them.
+	codec.List(c, &outboxSizes, protocol.MaxShards, func(size *uint64, c *codec.Codec) { c.Varint(size) })
 }
 
 // creditedHeaders holds, by source shard, the newest header that a finalized slice carried, or nil. It lacks those of the blocks
@@ -104,7 +95,7 @@ func (c *Checker) readCreditedRecord() creditedRecord {
 		asidePath, renameErr := store.SetAside(c.config.FS, c.config.CreditedPath)
 		c.config.Logger.Warn("cannot read the stored headers of other shards", "moved_to", asidePath, "error", errors.Join(err, renameErr))
 	}
-	if err != nil || len(record.headers) != len(c.credited) || len(record.outboxSizes) != len(c.credited) {
+	if err != nil || len(record.headers) != len(c.credited) {
 		return newCreditedRecord(len(c.credited))
 	}
 	return record
@@ -134,14 +125,12 @@ func (c *Checker) loadCreditedHeaders() {
 				return // Older blocks are deleted or not backfilled, and other members respond too.
 			}
 			found.headers.addSlices(block.Body.Slices)
-			raiseOutboxSizes(found.outboxSizes, block.Body.Slices)
 			missingShards = slices.DeleteFunc(missingShards, func(shard int) bool { return found.headers[shard] != nil })
 		}
 	}, func(time.Time) {
 		c.creditedLog = creditedLog{height: stored.height}
 		for shard, header := range found.headers {
 			c.credited[shard] = pickHigher(c.credited[shard], pickHigher(header, stored.headers[shard]))
-			c.outboxSizes[shard] = max(c.outboxSizes[shard], found.outboxSizes[shard], stored.outboxSizes[shard])
 		}
 		c.revokeCreditedOrders()
 	})
@@ -155,7 +144,7 @@ func (c *Checker) saveCreditedHeaders() {
 		return
 	}
 	state.isSaving, state.height = true, height
-	encoded := codec.Encode(&creditedRecord{height: height, headers: c.credited, outboxSizes: c.outboxSizes})
+	encoded := codec.Encode(&creditedRecord{height: height, headers: c.credited})
 	c.config.Executor.Go(func() {
 		if err := c.rewriteLog(c.config.CreditedPath, [][]byte{encoded}); err != nil {
 			c.config.Logger.Warn("cannot store the headers of other shards", "error", err)

@@ -28,5 +28,4 @@ func TestRestartedWitnessShowsAHeaderThatItCreditedLongAgo(t *testing.T) {
 	require.Empty(t, f.sentMessages, "an empty response would count as that of a witness")
 	require.NoError(t, f.receiveMessage(requester, &message{isRequest: true}))
 	assert.Equal(t, source.CertifyTip(), f.sentMessages[requester].header)
-	assert.Equal(t, []uint64{0, 1}, f.checker.outboxSizes)
 }

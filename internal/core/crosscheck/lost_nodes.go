@@ -30,7 +30,7 @@ func (c *Checker) refusesSkippedViews(record *orderRecord) bool {
 // isOfAbandonedEpoch reports whether shown, which may be nil, is of this shard and follows an epoch change that an order has reverted.
 func (c *Checker) isOfAbandonedEpoch(shown *protocol.CertifiedHeader) bool {
 	return shown != nil && slices.ContainsFunc(c.orders, func(record *orderRecord) bool {
-		return shown.Header.Epoch > record.Epoch && record.precedesRestart(shown) && c.hasPassedOrder(record)
+		return record.isOutlivedBy(shown) && shown.Header.Time < record.IssuedAt && c.hasPassedOrder(record)
 	})
 }
 

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -91,8 +90,7 @@ func (a *application) checkStoredBlock(now time.Time, leader peer.ID, proposed *
 	if block.Header.Time != proposed.Time {
 		return fmt.Errorf("the result has time %d, expected the proposal's time %d", block.Header.Time, proposed.Time)
 	}
-	err := a.checkContent(now, leader, block.Header.ParentHash, proposed.Time, &block.Body)
-	return cmp.Or(err, a.checkRestartMarkers(block.Body.Slices))
+	return a.checkContent(now, leader, block.Header.ParentHash, proposed.Time, &block.Body)
 }
 
 // handleDeferral releases the batches of blocks that are final and not executed, which would otherwise count as waiting.

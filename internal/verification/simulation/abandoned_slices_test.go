@@ -99,10 +99,18 @@ func TestOrderThatNeverTookEffectDoesNotBlockCredits(t *testing.T) {
 
 func TestUnusedOrderDoesNotBlockARestartedDestinationWhileTheSourceIsStalled(t *testing.T) {
 	// All four find the revocation in their chain. Two that sync a snapshot without the credited header learn it from the others.
-	for _, restartedCount := range []int{4, 2} {
-		t.Run(strconv.Itoa(restartedCount), func(t *testing.T) {
+	// With short epochs the source has left the order's, and stays below its view.
+	for name, test := range map[string]struct {
+		restartedCount int
+		epochDuration  time.Duration
+	}{
+		"4": {4, 24 * time.Hour}, "2": {2, 24 * time.Hour},
+		"4 in a later epoch": {4, 2 * time.Second}, "2 in a later epoch": {2, 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s, order := stallUntilIntactValidatorReturns(t, 24*time.Hour)
+			restartedCount := test.restartedCount
+			s, order := stallUntilIntactValidatorReturns(t, test.epochDuration)
 			other := s.shards[1]
 			s.restartWithOrder(order, s.validators[0])
 			s.RunFor(8 * time.Second)

@@ -30,18 +30,18 @@ const (
 type ceremonyRule string
 
 const (
-	ruleSurvey        ceremonyRule = "every absent node is named"
-	ruleTiers         ceremonyRule = "the survey includes the second tier"
-	ruleConsent       ceremonyRule = "a quorum consents before anyone signs"
-	ruleSignerRefuses ceremonyRule = "a signer refuses the reverted block"
-	ruleRecordedOrder ceremonyRule = "a validator with the order votes for no earlier slice"
-	ruleOrderSync     ceremonyRule = "a validator fetches its lost orders before it votes"
-	ruleLaterEpoch    ceremonyRule = "a header from after a key step counts as a witness"
-	ruleInboxProof    ceremonyRule = "a stalled destination proves its inbox before it continues"
-	ruleMarker        ceremonyRule = "the first new block appends a restart marker"
-	ruleThirdShard    ceremonyRule = "a third shard confirms only what the stalled shard has shown"
-	ruleWithdrawal    ceremonyRule = "a signer withdraws only once a quorum has bypassed the order"
-	noRule            ceremonyRule = ""
+	ruleSurvey         ceremonyRule = "every absent node is named"
+	ruleTiers          ceremonyRule = "the survey includes the second tier"
+	ruleConsent        ceremonyRule = "a quorum consents before anyone signs"
+	ruleSignerRefuses  ceremonyRule = "a signer refuses the reverted block"
+	ruleRecordedOrder  ceremonyRule = "a validator with the order votes for no earlier slice"
+	ruleOrderSync      ceremonyRule = "a validator fetches its lost orders before it votes"
+	ruleLaterEpoch     ceremonyRule = "a header from after a key step counts as a witness"
+	ruleInboxProof     ceremonyRule = "a stalled destination proves its inbox before it continues"
+	ruleLaterEpochView ceremonyRule = "a later epoch below the order's view is refused whatever its time"
+	ruleThirdShard     ceremonyRule = "a third shard confirms only what the stalled shard has shown"
+	ruleWithdrawal     ceremonyRule = "a signer withdraws only once a quorum has bypassed the order"
+	noRule             ceremonyRule = ""
 )
 
 type ceremonyState struct {
@@ -116,7 +116,7 @@ func (s ceremonyState) listSuccessors(removed ceremonyRule) (successors []ceremo
 	addStep(s.isCertified && countMembers(^s.hasBlock) >= shardQuorum, func(next *ceremonyState) { next.hasContinued = true })
 	hasVoters := countMembers(^s.recorded) >= shardQuorum || removed == ruleRecordedOrder
 	addStep(s.buffered != 0 && hasVoters && !s.isAheadOfOrder, func(next *ceremonyState) { next.isCredited = true })
-	addStep(s.isAheadOfOrder && s.hasHolderReturned && s.hasContinued && removed == ruleMarker,
+	addStep(s.isAheadOfOrder && s.hasHolderReturned && s.hasContinued && removed == ruleLaterEpochView,
 		func(next *ceremonyState) { next.isCredited = true })
 	addStep(s.hasCreditReturned && !s.hasThirdConfirmed, func(next *ceremonyState) { next.isSpendCredited = true })
 	addStep(s.hasLostCredit && (!s.isSpendCredited || removed == ruleThirdShard),
@@ -176,17 +176,17 @@ func TestCeremonyThatRevertsABlockNeedsEveryRule(t *testing.T) {
 	require.Empty(t, violations)
 	require.True(t, canContinue)
 	for removed, expected := range map[ceremonyRule]string{
-		ruleSurvey:        "the block of an unnamed node is reverted",
-		ruleTiers:         "the block of an unnamed node is reverted",
-		ruleConsent:       "an order without a quorum fences a validator",
-		ruleSignerRefuses: "no quorum can extend the order's block",
-		ruleRecordedOrder: "a reverted debit is credited",
-		ruleOrderSync:     "a reverted debit is credited",
-		ruleLaterEpoch:    "a reverted debit is credited",
-		ruleInboxProof:    "a reverted debit is credited",
-		ruleMarker:        "a reverted debit is credited",
-		ruleThirdShard:    "a reverted debit is credited",
-		ruleWithdrawal:    "no quorum can extend the order's block",
+		ruleSurvey:         "the block of an unnamed node is reverted",
+		ruleTiers:          "the block of an unnamed node is reverted",
+		ruleConsent:        "an order without a quorum fences a validator",
+		ruleSignerRefuses:  "no quorum can extend the order's block",
+		ruleRecordedOrder:  "a reverted debit is credited",
+		ruleOrderSync:      "a reverted debit is credited",
+		ruleLaterEpoch:     "a reverted debit is credited",
+		ruleInboxProof:     "a reverted debit is credited",
+		ruleLaterEpochView: "a reverted debit is credited",
+		ruleThirdShard:     "a reverted debit is credited",
+		ruleWithdrawal:     "no quorum can extend the order's block",
 	} {
 		t.Run(string(removed), func(t *testing.T) {
 			t.Parallel()
