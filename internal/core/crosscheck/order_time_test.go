@@ -51,6 +51,7 @@ func TestSliceOfALaterEpochBelowAnOrdersViewIsRefusedWhateverItsTime(t *testing.
 // Before version 4 the epoch after a ceremony began with view 1. A replay of such an order must not stop the shard's credits.
 func TestOrderThatWasUsedBeforeVersion4IsRevoked(t *testing.T) {
 	f := newFixture(t, 2)
+	f.AdvanceToTip()
 	order := f.buildOrderAt(1)
 	record, document := newOrderRecord(order), &f.GetCommitted().Committee.Document
 	closing := f.Reference.CloseEpoch().Block
