@@ -35,6 +35,8 @@ type reader struct {
 	poller  *poller
 	buffers *receiveBuffers
 	backlog *backlog
+	// releaseAccepts is set from a refusal until the reader has no work.
+	releaseAccepts func()
 
 	// The counts of datagrams per socket, of started requests and of refused ones. The first decays in
 	// submission.CadenceInterval, and the others in one second.
@@ -44,16 +46,21 @@ type reader struct {
 }
 
 func (r *reader) run() {
+	defer r.endOverload()
 	for s := r.server; s.ctx.Err() == nil; {
 		startedAt := time.Now()
-		hasUnread, requestCount := r.receiveRequests(startedAt), 0
+		hasUnread, requestCount, hasExcess := r.receiveRequests(startedAt), 0, false
 		if hasUnread || r.backlog.countArrivals() > 0 {
 			s.config.Limiter.WaitForIdleProcessor(s.ctx, r.index)
 			requestCount = r.startRequests(hasUnread)
-			r.refuseExcess(time.Since(startedAt))
+			hasExcess = r.refuseExcess(time.Since(startedAt))
+		}
+		isBusy := hasUnread || hasExcess || r.backlog.countArrivals() > 0
+		if !isBusy {
+			r.endOverload()
 		}
 		switch delay := s.config.Submissions.Cadence.RecordRequests(time.Now(), requestCount); {
-		case hasUnread || r.backlog.countArrivals() > 0:
+		case isBusy:
 		case r.receivedCount > receiveCount/2:
 			failover.Sleep(s.ctx, min(cmp.Or(delay, busyReadInterval), busyReadInterval))
 		case delay > 0:
@@ -61,6 +68,13 @@ func (r *reader) run() {
 		case r.poller.waitForPacket(r.sockets) != nil:
 			failover.Sleep(s.ctx, busyReadInterval)
 		}
+	}
+}
+
+func (r *reader) endOverload() {
+	if r.releaseAccepts != nil {
+		r.releaseAccepts()
+		r.releaseAccepts = nil
 	}
 }
 
@@ -78,22 +92,25 @@ func (r *reader) receiveRequests(now time.Time) (hasUnread bool) {
 }
 
 // refuseExcess keeps the requests that further turns can start within maxWait.
-func (r *reader) refuseExcess(turnDuration time.Duration) {
+func (r *reader) refuseExcess(turnDuration time.Duration) (hasExcess bool) {
 	r.meanTurnDuration += (min(turnDuration, maxWait) - r.meanTurnDuration) / 4
 	now, keptCount := time.Now(), min(maxBacklogCount, int(turnStarts*maxWait/max(1, r.meanTurnDuration)))
 	var refusal []byte
 	for excess := r.backlog.takeExcess(now, keptCount); excess != nil; excess = r.backlog.takeExcess(now, keptCount) {
-		if !excess.client.TryChargeRefusal() {
+		if hasExcess = true; !excess.client.TryChargeRefusal() {
 			r.server.droppedCount.Inc()
 			continue
 		}
 		if refusal == nil {
 			refusal = r.encodeRefusal()
-			r.server.config.Limiter.RecordDatagramRefusal(now)
+		}
+		if r.releaseAccepts == nil && excess.flow.source.IsEarned { // A flood that pays no fees must not slow HTTPS.
+			r.releaseAccepts = r.server.config.Limiter.LimitAccepts()
 		}
 		r.refusedCount++
 		r.server.refuseArrival(now, excess, refusal)
 	}
+	return hasExcess
 }
 
 func (r *reader) encodeRefusal() []byte {

@@ -22,7 +22,10 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-const testTimeout = time.Minute
+const (
+	testTimeout = time.Minute
+	origin      = "192.0.2.1"
+)
 
 // newIdleReader returns the reader of a server that does not run, so it starts no request.
 func newIdleReader(t *testing.T, address string) *reader {
@@ -55,7 +58,7 @@ func (r *reader) connectClient(t *testing.T) (net.Conn, *datagram.Assembler) {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = socket.Close() })
 	require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
-	grant := r.issueGrant("192.0.2.1")
+	grant := r.issueGrant(origin)
 	id, packet := sealWatch(t, &grant)
 	_, err = socket.Write(packet)
 	require.NoError(t, err)
@@ -80,6 +83,13 @@ func TestLateRequestGetsAnAuthenticRefusalThatIsShorterThanItself(t *testing.T) 
 	require.Equal(t, datagram.StageFinal, reply.Stage)
 	require.EqualValues(t, api.RefusalCode_REFUSAL_CODE_OVERLOADED, message.Refusal.CodeNumber)
 	require.EqualValues(t, minRetryDelay.Milliseconds(), message.Refusal.RetryAfterMillis)
+	require.Nil(t, r.releaseAccepts, "its origin has no results")
+
+	client := r.server.config.Limiter.FindDatagramClient(netip.MustParseAddr(origin))
+	httplimit.CreditResults(httplimit.WithClient(t.Context(), client), 1000)
+	r.connectClient(t)
+	r.refuseExcess(0)
+	require.NotNil(t, r.releaseAccepts)
 }
 
 func TestLongReplyArrivesAsDatagramsOfOneMTU(t *testing.T) {
@@ -107,11 +117,12 @@ func TestLongReplyArrivesAsDatagramsOfOneMTU(t *testing.T) {
 
 func TestOriginThatCannotPayForRefusalsKeepsAShortBacklog(t *testing.T) {
 	r := newIdleReader(t, "127.0.0.1:0")
-	for r.server.config.Limiter.FindDatagramClient(netip.MustParseAddr("192.0.2.2")).TryChargeRefusal() {
-	}
-	for _, origin := range []string{"192.0.2.1", "192.0.2.2"} {
-		grant := r.issueGrant(origin)
+	flooder, flooderGrant := r.server.config.Limiter.FindDatagramClient(netip.MustParseAddr("192.0.2.2")), r.issueGrant("192.0.2.2")
+	for _, grant := range []datagram.Grant{r.issueGrant(origin), flooderGrant} {
 		for range 2 * floodingCount {
+			for isCharged := true; isCharged; {
+				isCharged = flooder.TryChargeRefusal()
+			}
 			_, packet := sealWatch(t, &grant)
 			r.handlePacket(time.Now(), packet, path{})
 		}

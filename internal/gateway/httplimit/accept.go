@@ -1,16 +1,15 @@
 package httplimit
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// acceptsPerTurn is the number of connections that are accepted per turn of a reader that refuses datagrams. Their handshakes take
+	// acceptsPerTurn is the number of connections that are accepted per turn of an overloaded reader of datagrams. Their handshakes take
 	// about a sixth of the time of that turn's requests.
 	acceptsPerTurn = 2
-	// acceptLimitDuration is the time after a refused datagram for which that limit holds.
-	acceptLimitDuration = 500 * time.Millisecond
 	// staleAcceptDuration is the time after the limit in which the kernel's queue can hold connections whose clients have left.
 	staleAcceptDuration = 30 * time.Second
 )
@@ -18,8 +17,9 @@ const (
 // acceptGate leaves new connections to the kernel while datagrams are refused. A phone whose reply is late opens a connection, and
 // even refusing that costs as much as several replies, so the overload would otherwise sustain itself.
 type acceptGate struct {
-	limitedUntil atomic.Int64 // In Unix nanoseconds.
-	turns        chan struct{}
+	overloadedCount atomic.Int64 // Of the readers.
+	staleUntil      atomic.Int64 // In Unix nanoseconds.
+	turns           chan struct{}
 }
 
 func newAcceptGate() *acceptGate { return &acceptGate{turns: make(chan struct{}, acceptsPerTurn)} }
@@ -35,20 +35,21 @@ func (g *acceptGate) startTurn() {
 
 // waitForTurn is httpserver.Listener.WaitForTurn.
 func (g *acceptGate) waitForTurn() (mayBeStale bool) {
-	for {
-		remaining := time.Until(time.Unix(0, g.limitedUntil.Load()))
-		if remaining <= 0 {
-			return -remaining < staleAcceptDuration
-		}
-		select {
-		case <-g.turns:
-			return true
-		case <-time.After(remaining):
-		}
+	if g.overloadedCount.Load() > 0 {
+		<-g.turns
+		return true
 	}
+	return time.Now().UnixNano() < g.staleUntil.Load()
 }
 
-// RecordDatagramRefusal gives datagrams precedence over new connections.
-func (l *Limiter) RecordDatagramRefusal(now time.Time) {
-	l.accepts.limitedUntil.Store(now.Add(acceptLimitDuration).UnixNano())
+// LimitAccepts gives datagrams precedence over new connections until release is called. Meanwhile the caller must keep calling
+// WaitForIdleProcessor.
+func (l *Limiter) LimitAccepts() (release func()) {
+	gate := l.accepts
+	gate.overloadedCount.Add(1)
+	return sync.OnceFunc(func() {
+		gate.staleUntil.Store(time.Now().Add(staleAcceptDuration).UnixNano())
+		gate.overloadedCount.Add(-1)
+		gate.startTurn()
+	})
 }

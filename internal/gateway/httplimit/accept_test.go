@@ -14,7 +14,7 @@ func TestConnectionsTakeTurnsOnlyWhileDatagramsAreRefused(t *testing.T) {
 		const connectionCount = 10
 		limiter := &Limiter{accepts: newAcceptGate()}
 		require.False(t, limiter.accepts.waitForTurn())
-		limiter.RecordDatagramRefusal(time.Now())
+		release := limiter.LimitAccepts()
 		var staleCount atomic.Int64
 		go func() {
 			for range connectionCount {
@@ -28,7 +28,8 @@ func TestConnectionsTakeTurnsOnlyWhileDatagramsAreRefused(t *testing.T) {
 			require.EqualValues(t, turnCount*acceptsPerTurn, staleCount.Load())
 			limiter.accepts.startTurn()
 		}
-		time.Sleep(acceptLimitDuration + staleAcceptDuration)
+		release()
+		time.Sleep(staleAcceptDuration)
 		require.EqualValues(t, connectionCount, staleCount.Load())
 		require.False(t, limiter.accepts.waitForTurn())
 	})
