@@ -37,7 +37,11 @@ Verifying one certificate per run of blocks would, for the gateway, but each ear
 | Silence beyond capacity | 164 |
 | A backlog by source, which refuses a request after 150 ms, and a client that then stays on datagrams | 61 |
 | A request that cannot start in time is refused at once, and new connections take turns with the reader | 305 |
-| The refusal brings no new ticket | 318 |
+| The refusal brings no new ticket | 318, 316 |
+| The idle probe's timeout counts CPU time | 396, 422, 399, 474 |
+
+Other programs saturated the machine during the last row, which can distort the throttle, so it needs a quiet run before the known issue goes. In one of its runs the throttle ended, and the p99 was 87 ms
+from 3 s later on, against 30 ms before.
 
 The second row was **worse than silence**, also in three quiet runs (44 to 46). At this speed a turn takes 110 ms, so a refusal came after the phone's fallback. Accepting and closing its connection was
 not metered, and delayed the next refusals further. An earlier draft, which settled 17 with the old client, also started fewer requests when the idle probe was slow. HTTP makes it slow, so datagrams yielded to their own fallback.
@@ -49,6 +53,12 @@ A refusal takes about 12 µs, most of it the kernel's, so one core can refuse no
 | --- | --- | --- |
 | 8,000/s | 6,182 | Over 1% had no result |
 | 4,000/s | 13,490; 10,173 in a later, busier run | 103; 437 ms. It is 27 ms at the rated load. |
+
+The first limit on new connections lasted 0.5 s after any refusal. A reader with an empty backlog takes no turns, so a ticket holder's burst every half second would have stopped HTTPS. We found that by reading.
+
+The other transports, in single runs with a whole core on that saturated machine: 300 firms that offered 250,000/s settled 46,000/s, and browsers that offered 5,000/s settled 721/s, though their load fell 1.8 s behind.
+Their recovery was not timed. With a tenth of a core and a tenth of those loads, firms settled 1,600/s (340 before the probe counted CPU time), and browsers 34/s before that change. That is below a tenth of the
+25,000/s and 500/s that a core serves within 1 s.
 
 ## Floods and stalls
 
