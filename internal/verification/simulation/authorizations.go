@@ -31,6 +31,11 @@ func (s *shard) createCustomer() {
 	s.ledger.balances[s.customer.address] = initialBalance
 }
 
+// hasAddress accepts a nil c.
+func (c *customer) hasAddress(address protocol.Address) bool {
+	return c != nil && (address == c.address || address == c.merchant.address)
+}
+
 func (s *shard) getTimestamp() protocol.Timestamp {
 	return protocol.NewTimestamp(startTime.Add(s.Now()))
 }
@@ -113,6 +118,11 @@ func (s *shard) checkReserve(h *host, state *ledger.State) {
 		if !modeled.isClosed {
 			heldAmount, openCount = heldAmount+modeled.heldAmount, openCount+1
 		}
+	}
+	for _, address := range []protocol.Address{s.customer.address, s.customer.merchant.address} {
+		actual, _ := state.GetAccount(address)
+		s.checkFact(TagExactlyOnce, actual.Balance == s.ledger.balances[address],
+			"%s has the balance %d for %s, expected %d", h, actual.Balance, address, s.ledger.balances[address])
 	}
 	record, _ := state.GetAccount(protocol.ComputeReserveAddress(s.customer.address))
 	reserve := protocol.Reserve(record.Attachment)

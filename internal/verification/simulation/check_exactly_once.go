@@ -190,8 +190,9 @@ func (s *shard) checkFinalBalances() {
 		state := h.process.replica.Chain().State()
 		isAtTip := state.Head().Hash == s.getFinalizedVersion().Hash
 		for address, expected := range s.ledger.balances {
-			// An ejection may pay the owner in a block that this node has not reached.
-			if address.Shard == s.id && (address != s.getOwner().address || isAtTip) {
+			// An ejection may pay the owner in a block that this node has not reached, and an expiry or a late capture may change the
+			// customer or the merchant. checkReserve compares those two after each commit.
+			if address.Shard == s.id && ((address != s.getOwner().address && !s.customer.hasAddress(address)) || isAtTip) {
 				actual, _ := state.GetAccount(address)
 				s.checkFact(TagExactlyOnce, actual.Balance == expected,
 					"%s has the balance %d for %s, expected %d", h, actual.Balance, address, expected)
