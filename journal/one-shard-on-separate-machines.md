@@ -39,3 +39,8 @@ hosts, and one up to 53%, which inflates every figure across shards. The load of
 
 Every promise also held at the peak. At 500,000/s a late load process left 168 checks of `LIVENESS` undecided, and the saturated runs did not drain. The runs of fc9d777 under load had no time to read all final balances, which fails its check of `EXACTLY-ONCE`.
 The series cost 42 core-hours.
+
+## The second series
+
+Questions, written before the run: do early execution, larger blocks and storing without executing raise the saturated rate here? What does waiting for the off-site gateway add across shards? And do the slow members' cases hold when each
+validator has its own core and disk, which one machine cannot offer to two committees?
