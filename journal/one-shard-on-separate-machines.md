@@ -44,3 +44,14 @@ The series cost 42 core-hours.
 
 Questions, written before the run: do early execution, larger blocks and storing without executing raise the saturated rate here? What does waiting for the off-site gateway add across shards? And do the slow members' cases hold when each
 validator has its own core and disk, which one machine cannot offer to two committees?
+
+eee1e63 ran on other Zen 4 machines, with four load machines, once per row. The load's busiest machine lost 13 to 31% of its time, and at 1,000,000/s one of its processes fell 17 s behind.
+
+| Run | Result |
+| --- | --- |
+| Peak | p50 of 117 ms within the shard and 369 across, with the wait for the off-site gateway. Every promise held. |
+| 1,000,000/s; 650,000/s | **39,188 and 45,289/s, against 66,346 for fc9d777** at 1,000,000/s |
+| Slow members: trailing; onset; several; after a stall | Longest gaps of **10.5, 4.9, 2.0 and 3.1 s**. Both shards together settled 20,250, 24,194, 26,550 and 15,889 of 38,000/s. |
+
+**The larger blocks gained on one machine, and lost here.** Under overload the shard removed an honest leader about 25 times in 35 s, often at its first block, and its members were 39% idle. Credits waited so long that 50 final balances lacked one
+that was due, which the check counts against `EXACTLY-ONCE`. The run ended before the backlog had drained, so it does not show whether they arrived.
