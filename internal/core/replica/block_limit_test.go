@@ -31,7 +31,7 @@ func (r *leaderRun) proposeBlocks(count int, duration time.Duration) int {
 }
 
 func TestFirstBlockOfATermIsTheSmallest(t *testing.T) {
-	r := &leaderRun{now: time.Unix(1e9, 0)}
+	r := &leaderRun{now: time.Unix(1e9, 0), blockLimit: blockLimit{isFull: true}}
 	assert.Equal(t, minBlockCost, r.enterView(1))
 	assert.Equal(t, initialBlockCost, r.proposeBlocks(1, time.Millisecond))
 	r.proposeBlocks(10, time.Millisecond)
@@ -39,7 +39,7 @@ func TestFirstBlockOfATermIsTheSmallest(t *testing.T) {
 }
 
 func TestBlockLimitGrowsAfterQuickViewsAndShrinksAfterSlowOnes(t *testing.T) {
-	r := &leaderRun{now: time.Unix(1e9, 0)}
+	r := &leaderRun{now: time.Unix(1e9, 0), blockLimit: blockLimit{isFull: true}}
 	r.enterView(1)
 	assert.Equal(t, maxBlockCost, r.proposeBlocks(15, consensus.BaseGracePeriod/4))
 	assert.Equal(t, relay.MaxCreditLimit, r.getCreditLimit())
@@ -49,7 +49,7 @@ func TestBlockLimitGrowsAfterQuickViewsAndShrinksAfterSlowOnes(t *testing.T) {
 }
 
 func TestBlockLimitYieldsToWaitingCredits(t *testing.T) {
-	r := &leaderRun{now: time.Unix(1e9, 0)}
+	r := &leaderRun{now: time.Unix(1e9, 0), blockLimit: blockLimit{isFull: true}}
 	r.enterView(1)
 	r.proposeBlocks(15, time.Millisecond)
 	r.hasMaxCredits = true
@@ -58,9 +58,19 @@ func TestBlockLimitYieldsToWaitingCredits(t *testing.T) {
 }
 
 func TestViewOfAnEarlyProposalMayTakeHalfOfTheGracePeriod(t *testing.T) {
+	r := &leaderRun{now: time.Unix(1e9, 0), blockLimit: blockLimit{isFull: true}}
+	r.enterView(1)
+	assert.Equal(t, creditBlockCost, r.proposeBlocks(15, consensus.BaseGracePeriod*3/5))
+	r.isEarly = true
+	assert.Equal(t, creditBlockCost/2, r.proposeBlocks(1, consensus.BaseGracePeriod*3/5))
+}
+
+func TestQuickViewsOfSmallBlocksPermitNoLargeBlock(t *testing.T) {
 	r := &leaderRun{now: time.Unix(1e9, 0)}
 	r.enterView(1)
-	assert.Equal(t, maxBlockCost, r.proposeBlocks(15, consensus.BaseGracePeriod*3/5))
-	r.isEarly = true
-	assert.Equal(t, maxBlockCost/2, r.proposeBlocks(1, consensus.BaseGracePeriod*3/5))
+	assert.Equal(t, creditBlockCost, r.proposeBlocks(100, time.Millisecond))
+	r.isFull = true
+	assert.Equal(t, maxBlockCost, r.proposeBlocks(9, time.Millisecond))
+	r.isFull = false
+	assert.Equal(t, creditBlockCost, r.proposeBlocks(9, time.Millisecond))
 }

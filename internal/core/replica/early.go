@@ -22,6 +22,7 @@ const (
 	defaultMinEarlyTransactions = 2 * minBlockCost
 	// maxEarlyPayloadBytes bounds what a leader uploads twice.
 	maxEarlyPayloadBytes = 256 << 10
+	maxEarlyAge          = consensus.BaseGracePeriod * 3 / 2
 	// maxInputTime bounds the wait for an empty input queue. Consecutive executions would otherwise leave no time to decode batches.
 	maxInputTime = 20 * time.Millisecond
 )
@@ -76,6 +77,7 @@ func (e *earlyExecutor) recordDuration(now time.Time) {
 
 // advanceEarlyProposal runs at the end of each Tick.
 func (a *application) advanceEarlyProposal(now time.Time, status *consensus.Status) (tickAt time.Time) {
+	a.discardStaleExecution(now)
 	early, head := &a.early, a.chain.State().Head()
 	if status.VotedHash != head.Hash || head.Header.IsClosing() || consensus.IsFirstView(status.View) || status.IsShortOfCPU {
 		return time.Time{}
@@ -107,6 +109,15 @@ func (a *application) advanceEarlyProposal(now time.Time, status *consensus.Stat
 	}
 	early.next, early.isUsed = nil, true // The proposal itself reports any error.
 	return now
+}
+
+// discardStaleExecution rolls an unused block back while the term runs out. The next term's first block has no time for that.
+func (a *application) discardStaleExecution(now time.Time) {
+	if early := a.early.executed; early != nil && now.Sub(early.startedAt) > maxEarlyAge {
+		if a.early.executed = nil; a.chain.IsHead(early.result) {
+			_ = a.chain.MoveHead(early.parentHash) // After an error, the next block moves the head.
+		}
+	}
 }
 
 func (a *application) sendEarlyProposal(now time.Time, head *ledger.Version) {
@@ -146,7 +157,7 @@ func (a *application) executeEarlyProposal(now time.Time, early *earlyProposal) 
 func (a *application) findOwnEarlyPayload(now time.Time, parentHash protocol.Hash) []byte {
 	for _, early := range [...]*earlyProposal{a.early.executed, a.early.next} {
 		if early != nil && early.leader == a.self && early.parentHash == parentHash && !consensus.IsFirstView(a.blockLimit.view) &&
-			now.Sub(early.Time.Time()) < 2*consensus.BaseGracePeriod {
+			now.Sub(early.Time.Time()) < maxEarlyAge {
 			return early.payload
 		}
 	}
