@@ -106,7 +106,8 @@ func (e *CheckpointEncoder) addSummaryStages(encodeOrder func() []byte) {
 // Version returns the version that the records lead to.
 func (e *CheckpointEncoder) Version() *Version { return e.snapshot.version }
 
-// EncodeRecord returns the next record, whose first byte the caller must store at position, or nil after the last.
+// EncodeRecord returns the next record, whose first byte the caller must store at position, or nil after the last. The next call
+// can overwrite it.
 func (e *CheckpointEncoder) EncodeRecord(position uint64) []byte {
 	for e.position = position; len(e.stages) > 0; e.stages = e.stages[1:] {
 		if record := e.stages[0](); record != nil {

@@ -50,7 +50,7 @@ type checkpointBuilder struct {
 func (b *checkpointBuilder) GetPosition() uint64 { return uint64(len(b.storage.content)) }
 
 func (b *checkpointBuilder) WriteRecord(record []byte) error {
-	b.records = append(b.records, record)
+	b.records = append(b.records, append([]byte(nil), record...))
 	b.storage.appendRecord(record)
 	return nil
 }

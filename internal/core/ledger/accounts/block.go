@@ -55,7 +55,7 @@ func (t *Table) RunBlock(layout protocol.StateLayout, coreCount int, execute fun
 		undo, t.spareLogs = t.spareLogs[last], t.spareLogs[:last]
 	}
 	undo.storeSize, undo.previousTree = t.Size, t.beginLayout(layout, coreCount)
-	t.evictPages()
+	t.evictBeforeRound()
 	t.block.undo = undo
 	execute()
 	t.saveForViews()
@@ -70,7 +70,7 @@ func (t *Table) FinishEarlyRound(coreCount int) {
 	for entry := range t.block.undo.ListEntries() {
 		t.block.earlierSet.InsertIndex(entry.Index)
 	}
-	t.evictPages()
+	t.evictBeforeRound()
 }
 
 // FinishBlock finishes the last round on at most coreCount cores. Each record that needs a blind gets a new one from secret.
@@ -84,7 +84,7 @@ func (t *Table) finishLinkedBlock(secret *protocol.Hash, coreCount int) {
 	t.updateTree(secret, coreCount)
 	// The secret depends on the whole block, so the earlier rounds have hashed their records with the old blinds.
 	for round := range slices.Chunk(t.block.earlierSet.TakeIndexes(nil), t.GetRoundLength()) {
-		t.evictPages()
+		t.evictBeforeRound()
 		t.loadRecords(round)
 		for _, index := range round {
 			if t.GetRecord(index).Has(recordstore.NeedsBlind) {

@@ -65,14 +65,15 @@ func (t *Table) evictPages() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	clear(t.guesses[:])
+	maxRecycledCount := 4 * t.GetRoundLength() // A round loads at most three pages for each item.
 	for ; stepCount > 0 && t.CountResidents() > p.maxResidentCount; stepCount-- {
 		pageIndex := p.queue[0]
 		p.queue = p.queue[1:]
 		p.setDelta(pageIndex, t.CopyRecords(pageIndex, p.changes.modified.GetPageMask(pageIndex)))
 		t.index.visitPage(&t.Store, pageIndex, (*hashtable.Set).DeleteSlot)
 		p.addResidentWeight(-t.Extensions[pageIndex].SumWeights())
+		p.recycler.addPage(pageMemory{t.Pages[pageIndex], t.tree.SwapNodes(pageIndex, nil)}, maxRecycledCount, len(p.queue))
 		t.Pages[pageIndex], t.Extensions[pageIndex] = nil, nil
-		t.tree.SwapNodes(pageIndex, nil)
 		if prepared := t.migration.tree; prepared != nil {
 			prepared.SwapNodes(pageIndex, nil)
 		}

@@ -36,6 +36,7 @@ type pager struct {
 	loadedCount     int // Since the last eviction.
 	nextPreloadPage uint32
 	readerCount     int
+	recycler        recycler
 	recordAllocator paged.Allocator[recordstore.Page]
 	nodeAllocator   paged.Allocator[merkle.Page]
 }
@@ -144,9 +145,14 @@ func (t *Table) allocatePages(pageIndexes []uint32) []pagestore.Page {
 	p, pages := &t.pager, make([]pagestore.Page, len(pageIndexes))
 	liveCount := min(t.Size, cmp.Or(p.maxResidentCount, t.Size)) / pageLength
 	for position, pageIndex := range pageIndexes {
-		pages[position] = pagestore.Page{
-			Index: pageIndex, Records: p.recordAllocator.Allocate(liveCount), Nodes: p.nodeAllocator.Allocate(liveCount),
+		memory := p.recycler.takePage()
+		if memory.records == nil {
+			memory.records = p.recordAllocator.Allocate(liveCount)
 		}
+		if memory.nodes == nil {
+			memory.nodes = p.nodeAllocator.Allocate(liveCount)
+		}
+		pages[position] = pagestore.Page{Index: pageIndex, Records: memory.records, Nodes: memory.nodes}
 	}
 	return pages
 }

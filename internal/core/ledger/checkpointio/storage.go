@@ -58,6 +58,7 @@ func CodeUint32(c *codec.Codec, values ...*uint32) {
 type RecordWriter interface {
 	// GetPosition returns the position at which WriteRecord stores the first byte of the next record.
 	GetPosition() uint64
+	// WriteRecord does not retain record.
 	WriteRecord(record []byte) error
 	// OpenStorage returns a reader of the records so far.
 	OpenStorage() (Storage, error)

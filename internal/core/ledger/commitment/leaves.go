@@ -2,6 +2,7 @@ package commitment
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/nalora/nalora/internal/core/ledger/merkle"
 	"github.com/nalora/nalora/internal/core/ledger/paged"
@@ -124,10 +125,16 @@ func (h Hasher) hashRange(kind subtreeKind, nodes []protocol.Hash, firstIndex in
 	}
 }
 
+// groupLeaves holds the lowest level of the pages that are hashed together.
+type groupLeaves [GroupPageCount * pageLength]protocol.Hash
+
+var groupPool = sync.Pool{New: func() any { return new(groupLeaves) }}
+
 // HashPages sets roots to those of the pages from firstPage on. Those of a page that is not full are zero. Unless pages is nil, it
 // has the same length, and each of its elements that is not nil receives the nodes below Roots.Accounts.
 func (h Hasher) HashPages(roots []Roots, firstPage int, pages []*merkle.Page) {
-	var buffer [GroupPageCount * pageLength]protocol.Hash
+	buffer := groupPool.Get().(*groupLeaves)
+	defer groupPool.Put(buffer)
 	for group := range slices.Chunk(roots, GroupPageCount) {
 		leaves, groupPages := buffer[:len(group)*pageLength], pages[:min(len(pages), len(group))]
 		h.hashRange(accountSubtree, leaves, firstPage*pageLength)

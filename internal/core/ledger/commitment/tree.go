@@ -108,7 +108,8 @@ func (t *Tree) updateLinks(pageIndexes []uint32, coreCount int, replaced *Replac
 
 // hashLinkPages sets roots to Roots.Links for the full pages at pageIndexes.
 func (t *Tree) hashLinkPages(roots []protocol.Hash, pageIndexes []uint32) {
-	var leaves [GroupPageCount * pageLength]protocol.Hash
+	leaves := groupPool.Get().(*groupLeaves)
+	defer groupPool.Put(leaves)
 	for group := range slices.Chunk(pageIndexes, GroupPageCount) {
 		for _, pageIndex := range group {
 			for offset := range uint32(pageLength) {

@@ -3,6 +3,7 @@ package pagestore
 import (
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/nalora/nalora/internal/core/ledger/recordstore"
 	"github.com/nalora/nalora/protocol"
@@ -49,9 +50,9 @@ type Encoder struct {
 	coder   recordstore.Coder
 }
 
-// Reset starts a new Output for about recordCount of records.
+// Reset overwrites Output, and makes room for about recordCount of records.
 func (e *Encoder) Reset(records *recordstore.Store, hasBlinds bool, recordCount int) {
-	e.Output.Reset(make([]byte, 0, 512+typicalRecordBytes*recordCount))
+	e.Output.Reset(slices.Grow(e.Output.Buffer()[:0], 512+typicalRecordBytes*recordCount))
 	e.Entries, e.coder = e.Entries[:0], recordstore.Coder{Store: records, HasBlinds: hasBlinds}
 }
 
