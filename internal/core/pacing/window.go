@@ -8,8 +8,8 @@ const (
 	MinWindowBytes = 1 << 20
 	// MaxWindowBytes bounds the argument of Window.Advance.
 	MaxWindowBytes = 16 << 20
-	// targetInterval is the time from one step to the next. It is short against every timeout of a request and of a view.
-	targetInterval = 100 * time.Millisecond
+	// StepInterval is a target for steps that occupy an event loop. It is short against the timeouts of a request and of a view.
+	StepInterval = 100 * time.Millisecond
 )
 
 // Window is the size of a repeated step. Large steps amortize round trips and use several cores, but occupy an event loop or a link
@@ -21,7 +21,7 @@ type Window struct {
 
 // Advance returns the size of the step that starts at now: what the previous step's rate yields in targetInterval, but at most twice
 // the previous size and at most maxBytes.
-func (w *Window) Advance(now time.Time, maxBytes int) int {
+func (w *Window) Advance(now time.Time, targetInterval time.Duration, maxBytes int) int {
 	factor := float64(targetInterval) / float64(max(targetInterval/2, now.Sub(w.advancedAt)))
 	w.byteCount, w.advancedAt = max(MinWindowBytes, min(int(factor*float64(w.byteCount)), maxBytes, MaxWindowBytes)), now
 	return w.byteCount

@@ -14,7 +14,7 @@ func TestWindowFollowsTheRateOfItsSteps(t *testing.T) {
 	now := time.Unix(1, 0)
 	runSteps := func(stepCount, bytesPerSecond, maxBytes int) (sizes []int) {
 		for range stepCount {
-			byteCount := window.Advance(now, maxBytes)
+			byteCount := window.Advance(now, pacing.StepInterval, maxBytes)
 			sizes, now = append(sizes, byteCount>>20), now.Add(time.Duration(byteCount)*time.Second/time.Duration(bytesPerSecond))
 		}
 		return sizes

@@ -84,14 +84,14 @@ func (q *jobQueue) chargeBytes(now time.Time, requester peer.ID, byteCount int) 
 	q.budget.ReserveN(now, byteCount)
 }
 
-// advanceWindow returns the size of the next response to requester. It grows while that keeps asking for more without delay.
-func (s *Syncer) advanceWindow(now time.Time, requester peer.ID) int {
+// advanceWindow returns the size of the next response to requester. It grows while that asks for more within targetInterval.
+func (s *Syncer) advanceWindow(now time.Time, requester peer.ID, targetInterval time.Duration) int {
 	q := &s.server.jobQueue
 	window, isKnown := q.windows[requester]
 	if !isKnown {
 		maps.DeleteFunc(q.windows, func(id peer.ID, _ pacing.Window) bool { return q.usages[id] == nil })
 	}
-	byteCount := window.Advance(now, targetRunBytes+(s.chain.GetCoreCount()-1)*coreWindowBytes)
+	byteCount := window.Advance(now, targetInterval, targetRunBytes+(s.chain.GetCoreCount()-1)*coreWindowBytes)
 	q.windows[requester] = window
 	return byteCount
 }

@@ -9,6 +9,10 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
+// partsInterval is the target of the window for parts, which their receiver stores off its event loop. With a shorter one, the
+// waits for a busy source's loop would keep the responses small.
+const partsInterval = 300 * time.Millisecond
+
 // partsResponse is the response to a chain.PartRequest. A source whose requester keeps up encodes the next one while the previous one
 // is on its way, because a request and the turns of two busy event loops take as long as the largest response.
 type partsResponse struct {
@@ -80,7 +84,7 @@ func (s *Syncer) expireParts(now time.Time) {
 
 func (s *Syncer) beginParts(now time.Time, requester peer.ID, query chain.PartRequest) *partsResponse {
 	if query.IsInterchangeable() && query.MinBytes == targetRunBytes { // A requester accepts more than it asks for.
-		query.MinBytes = uint64(s.advanceWindow(now, requester))
+		query.MinBytes = uint64(s.advanceWindow(now, requester, partsInterval))
 	}
 	r := &partsResponse{first: query.PartID, minBytes: int(query.MinBytes), startedAt: now}
 	s.chain.ServeParts(now, requester, query, func(_ time.Time, parts chain.PartList, err error) {
