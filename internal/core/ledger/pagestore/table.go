@@ -126,7 +126,7 @@ func (c *coverage) addExtent(extent Extent) (isNeeded bool) {
 
 // SelectRecords returns the records that the next extent of the page at pageIndex must hold: those in modifiedMask, and those
 // whose repetition leaves the page with at most maxExtentCount extents. It then also repeats each further extent that is no larger
-// than the new one, so that a record is repeated only a logarithmic number of times. isWhole means that the extent must not be partial.
+// than its successor, so that few records are repeated often. isWhole means that the extent must not be partial.
 func (t *Table) SelectRecords(pageIndex, modifiedMask uint32, maxExtentCount int) (recordMask uint32, isWhole bool) {
 	if int(pageIndex) >= t.extents.Len() {
 		return modifiedMask, true
@@ -136,7 +136,7 @@ func (t *Table) SelectRecords(pageIndex, modifiedMask uint32, maxExtentCount int
 		return recordMask, false
 	}
 	for position, extent := range slices.Backward(extents) {
-		if position+1 < maxExtentCount && bits.OnesCount32(extent.RecordMask&^recordMask) > bits.OnesCount32(recordMask) {
+		if position+1 < maxExtentCount && bits.OnesCount32(extent.RecordMask&^recordMask) > bits.OnesCount32(extents[position+1].RecordMask) {
 			break
 		}
 		recordMask, isWhole = recordMask|extent.RecordMask, isWhole || !extent.isPartial()

@@ -1,0 +1,1 @@
+# Catching up and restarting at 12.5 million accounts
