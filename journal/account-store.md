@@ -100,6 +100,8 @@ Smaller bursts of prefetches were expected to overlap with hashing. The limit se
 
 ## Open
 
+[A later entry](catch-up.md) continues with these.
+
 - After a restart under full load, the shard must read 390,000 pages at about 30 µs each. Reading them all before the first vote would take as long.
 - At the national load a node writes about 800 bytes of checkpoints per transfer (computed), twice its block log. An increment could omit the 58 bytes of a record that never change.
 - The recent keys take up to 214 MiB above 200,000 keyed transfers a second, which the memory limit does not reserve.

@@ -65,6 +65,10 @@ func TestLongKnownIssueEmptyDiskWithLargeGenesis(t *testing.T) {
 	expectViolation(t, runScenarioFile(t, "large-genesis"), "LIVENESS")
 }
 
+func TestLongKnownIssueRestartOfALargeShard(t *testing.T) {
+	expectViolation(t, runScenarioFile(t, "national-restart"), "LIVENESS")
+}
+
 // After the epoch change a client needs a source and two witnesses. The other shards' gateways have not seen the closing header.
 func TestKnownIssueIsolatedShardLacksWitnesses(t *testing.T) {
 	directory, _ := executeScenario(t, "duration=9s", "network.gateways_per_shard=3", "network.epoch_duration=2s",
