@@ -24,7 +24,7 @@ Both follow 1.7 s of opening the old state. So the first guess, that a faster re
 | The same on Zen 5, with blocks of 5,000 | 1.44; 1.56; 1.49 | 1.37; 1.22 |
 | Responses of up to 16 MiB, chunks verified on all cores, and accounts kept in memory. The download takes | Not measured | 10.8 s |
 | And the source encodes on three cores, with twice the budget | 10.8 s | 12.1; 10.6 s |
-| And it encodes the next response in advance, and lets a response take 300 ms | 12.1; 10.6 s | Not measured on that machine |
+| And it encodes the next response in advance, and lets a response take 300 ms | 12.1; 10.6 s | 8.9 s, but on Zen 5 with two validators. The validator commits within 100 ms of the proposals from 12.8 s on. |
 | A validator with a disk budget of 8 GiB keeps 700 MB of blocks instead of 256 MiB. One that was away for 10 s votes after | 34.4 s | 13.3 s |
 | Summaries and recent keys on several cores: seconds until the first replayed block on Zen 5 | 1.03; 0.63 | 0.86; 0.59, which is within the noise |
 

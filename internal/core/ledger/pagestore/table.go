@@ -136,7 +136,8 @@ func (t *Table) SelectRecords(pageIndex, modifiedMask uint32, maxExtentCount int
 		return recordMask, false
 	}
 	for position, extent := range slices.Backward(extents) {
-		if position+1 < maxExtentCount && bits.OnesCount32(extent.RecordMask&^recordMask) > bits.OnesCount32(extents[position+1].RecordMask) {
+		addedCount := bits.OnesCount32(extent.RecordMask &^ recordMask)
+		if position+1 < maxExtentCount && addedCount > bits.OnesCount32(extents[position+1].RecordMask) {
 			break
 		}
 		recordMask, isWhole = recordMask|extent.RecordMask, isWhole || !extent.isPartial()
