@@ -19,6 +19,8 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
+const forgeryAdvice = "delete the data directory, and do not start the node"
+
 // Checkpoint names a block that the operator trusts.
 type Checkpoint struct {
 	Height uint64
@@ -192,8 +194,32 @@ func (r *restorer) checkTip() error {
 	if err != nil {
 		return fmt.Errorf("the archive does not confirm the checkpoint: %w", err)
 	} else if hash != r.Checkpoint.Hash {
-		return fmt.Errorf("its block at height %d is %s, and the checkpoint names %s; delete the data directory, and do not start the node",
-			r.Checkpoint.Height, hash, r.Checkpoint.Hash)
+		return fmt.Errorf("its block at height %d is %s, and the checkpoint names %s; %s",
+			r.Checkpoint.Height, hash, r.Checkpoint.Hash, forgeryAdvice)
 	}
-	return nil
+	return r.checkCommittee()
+}
+
+// checkCommittee fails unless the checkpoint's committee or a successor has certified the tip. The header hashes do not show that: a
+// retired committee can certify a snapshot of any state whose header names the checkpoint as its parent.
+func (r *restorer) checkCommittee() error {
+	if r.Checkpoint.Height == 0 || r.Checkpoint.Height == r.getHeight() {
+		return nil
+	}
+	block, err := r.Chain.ReadAnyBlock(r.Checkpoint.Height)
+	if err != nil {
+		return fmt.Errorf("the archive does not confirm the checkpoint: %w", err)
+	}
+	documents := block.Header.Documents
+	epoch := documents.Size - 1 // Of the block after the checkpoint.
+	if r.Chain.GetCommitted().Header.Epoch >= epoch {
+		committee, committeeErr := r.Chain.ReadCommittee(epoch)
+		proof, proofErr := r.Chain.ProveDocuments([]uint64{epoch}, documents.Size)
+		if err := errors.Join(committeeErr, proofErr); err != nil {
+			return err
+		} else if documents.VerifyLeaf(epoch, protocol.HashValue(&committee.Document), proof) == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("its committees do not continue that of the checkpoint in epoch %d; %s", epoch, forgeryAdvice)
 }
