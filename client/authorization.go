@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/codec"
 )
 
 // Default lifetimes of an AuthorizationRequest.
@@ -68,34 +66,35 @@ func (a *Account) Authorize(ctx context.Context, request AuthorizationRequest) (
 	result, err := a.newSettlement(operation.Kind, Payment{
 		Key: request.Key, Recipient: a.config.Address, Amount: operation.Amount, Reference: operation.Payload, MaxFee: request.MaxFee,
 	}).awaitResult(ctx)
-	if receipt := result.Receipt; err == nil || receipt == nil || receipt.Operation != protocol.KindAuthorize ||
-		receipt.Amount != operation.Amount || !bytes.Equal(receipt.Reference, terms.Reference) {
+	if err == nil || result.Receipt == nil || result.Receipt.Operation != protocol.KindAuthorize {
 		return result, err
 	}
-	// An earlier call has used the key, with another expiry or on another host. Its receipt lacks the other terms.
-	if id, isCreated := result.Receipt.GetAuthorizationID(); isCreated {
-		existing, err := a.GetAuthorization(ctx, id)
-		if result.Status = StatusUnknown; err == nil && existing.Record != nil && !hasTerms(existing.Record, request.Terms) {
-			result.Status, err = StatusConflict, fmt.Errorf("%w: the authorization %s, which has other terms", ErrKeyConflict, id)
+	// An earlier call has used the key, with another expiry or on another host.
+	if err := a.compareTerms(ctx, result.Receipt, operation.Payload, request.Terms.ExpiresAt); err != nil {
+		if result.Status, result.Err = StatusUnknown, err; errors.Is(err, ErrKeyConflict) {
+			result.Status = StatusConflict
 		}
-		if result.Err = err; err != nil {
-			return result, err
-		}
+		return result, err
 	}
 	earlier := newReceiptResult(result.Receipt)
 	earlier.Key = result.Key
 	return earlier, nil
 }
 
-// hasTerms ignores the times that terms leaves to a default.
-func hasTerms(record *protocol.Authorization, terms protocol.AuthorizationTerms) bool {
-	if terms.StartsAt == 0 {
-		terms.StartsAt = record.StartsAt
+// compareTerms returns nil if receipt is of the encoded terms. It compares an expiresAt that is not 0 only with an open authorization.
+func (a *Account) compareTerms(ctx context.Context, receipt *protocol.Receipt, encoded []byte, expiresAt protocol.Timestamp) error {
+	if receipt.ImportedNonce != protocol.ComputeTermsDigest(encoded) {
+		return fmt.Errorf("%w: the transaction %s, which has other terms", ErrKeyConflict, receipt.TransactionID)
 	}
-	if terms.ExpiresAt == 0 {
-		terms.ExpiresAt = record.ExpiresAt
+	id, isCreated := receipt.GetAuthorizationID()
+	if !isCreated || expiresAt == 0 {
+		return nil
 	}
-	return bytes.Equal(codec.Encode(&terms), codec.Encode(&record.AuthorizationTerms))
+	existing, err := a.GetAuthorization(ctx, id)
+	if err == nil && existing.Record != nil && existing.Record.ExpiresAt != expiresAt {
+		err = fmt.Errorf("%w: the authorization %s, which has another expiry", ErrKeyConflict, id)
+	}
+	return err
 }
 
 // Release closes an authorization, and returns the rest of a hold to its payer. The holder of the capture key can always do so, for

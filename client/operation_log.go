@@ -34,7 +34,7 @@ func (l *operationLog) recordSigning(transaction *protocol.Transaction) {
 		l.current, l.previous = map[protocol.Hash]protocol.Hash{}, l.current
 	}
 	l.current[transaction.ID] = hashOperation(transaction)
-	if l.files != nil && transaction.Kind != protocol.KindAuthorize { // Those are many, and Authorize compares the ledger's record instead.
+	if l.files != nil && transaction.Kind != protocol.KindAuthorize { // Those are many, and their receipts have a digest.
 		l.files.saveOperationHash(transaction.ID, l.current[transaction.ID])
 	}
 }

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,7 +27,10 @@ const (
 	CaptureNonceBase = 3 * KeyedNonceBase
 )
 
-var tagAuthorization = codec.Tag{Domain: "AZ", Version: 1}
+var (
+	tagAuthorization = codec.Tag{Domain: "AZ", Version: 1}
+	tagTermsDigest   = codec.Tag{Domain: "TD", Version: 1}
+)
 
 // AuthorizationTerms is the payload of KindAuthorize. It lets CaptureKey collect from the sender.
 type AuthorizationTerms struct {
@@ -65,6 +70,18 @@ func ReadTermsReference(encoded []byte) []byte {
 		return encoded[1:end:end]
 	}
 	return nil
+}
+
+// ComputeTermsDigest returns the ImportedNonce in the receipt of a keyed KindAuthorize, given its valid payload. It covers all terms but
+// ExpiresAt, whose default differs between the repeats of one call. Only the payer could choose a collision.
+func ComputeTermsDigest(encoded []byte) uint64 {
+	amountOffset := 1 + int(encoded[0]) + len(PublicKey{})
+	_, amountLength := binary.Uvarint(encoded[amountOffset:])
+	expiryOffset := amountOffset + amountLength + 1 + 8 // IsReserved and StartsAt lie between.
+	input := append(tagTermsDigest.AppendEncoding(make([]byte, 0, 384)), encoded...)
+	clear(input[len(input)-len(encoded)+expiryOffset:][:8])
+	digest := sha256.Sum256(input)
+	return binary.BigEndian.Uint64(digest[:])
 }
 
 // HasPeriod reports whether Amount renews.

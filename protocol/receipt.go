@@ -130,7 +130,8 @@ type Receipt struct {
 	Voided        NonceRanges
 	// PaymentKey is set only in the sender's receipt, whose Nonce is then above KeyedNonceBase. It selects
 	// version 2 of the format.
-	PaymentKey    PaymentKey
+	PaymentKey PaymentKey
+	// ImportedNonce belongs to a ReceiptImported. The receipt of a keyed KindAuthorize has ComputeTermsDigest here.
 	ImportedNonce uint64
 }
 

@@ -54,6 +54,8 @@ func TestHoldIsVerifiedSplitRefundedAndProved(t *testing.T) {
 	user.requireFailure("has other content", append(asShop, "capture", id, "201")...)
 	user.requireFailure("has closed without this capture", append(asShop, "capture", id, "5", "--number", "2")...)
 	require.Equal(t, "closed", user.runJSON(append(asShop, "release", id)...)["state"])
+	require.Equal(t, created, user.runJSON(authorize...), "the receipt of a closed authorization decides a repeat")
+	user.requireFailure("has other terms", append(authorize, "--payee", courier)...)
 	require.Subset(t, user.runJSON(append(asPayer, "balance")...), map[string]any{"balance": "779", "reserved": "0"})
 	require.Equal(t, []string{"199", "19"}, []string{user.readBalance("shop.key"), user.readBalance("courier.key")})
 
@@ -69,6 +71,8 @@ func TestHoldIsVerifiedSplitRefundedAndProved(t *testing.T) {
 		kinds = append(kinds, entry.(map[string]any)["kind"])
 	}
 	require.Equal(t, []any{"credit", "authorization_opened", "authorization_closed", "debit", "debit", "credit", "credit"}, kinds)
+	require.Contains(t, user.runCommand("statement", "--wallet", "payer.key"),
+		",authorization_closed,,300,0,300,room 7,"+created["id"].(string)+",")
 	require.Subset(t, statement["summary"], map[string]any{"opening_balance": "0", "closing_balance": "797"})
 	require.Equal(t, getLeg(captured, 0)["id"], user.runJSON(append(asPayer, "status", "--nonce", "3000000000001")...)["id"])
 

@@ -35,6 +35,36 @@ type interleaving struct {
 
 func (m *interleaving) drawValue(values ...int) int { return values[m.random.IntN(len(values))] }
 
+// makeAuthorizationTransactions opens authorizations that last a few blocks, and captures from open ones to new and existing accounts.
+func (m *interleaving) makeAuthorizationTransactions() (transactions []*protocol.Transaction) {
+	now, allocations := m.reference.Head().Header.Time, m.network.Allocations[0]
+	for slot := range uint32(m.drawValue(0, 5, 400)) {
+		var content protocol.TransactionContent
+		record, _ := m.reference.GetAccount(protocol.ComputeSlotAddress(0, slot))
+		if open := protocol.DecodeAuthorization(record.Attachment); open != nil {
+			id := protocol.NewAuthorizationID(0, slot, record.Nonces.Highest, open.TransactionID)
+			capture := protocol.Capture{Authorization: id, IsFinal: m.random.IntN(3) == 0}
+			for range m.drawValue(1, 1, protocol.MaxCaptureLegs) {
+				recipient := allocations[m.random.IntN(m.accountCount)].Address
+				recipient.KeyHash[1] += byte(m.drawValue(0, 0, 1))
+				capture.Legs = append(capture.Legs, protocol.CaptureLeg{Recipient: recipient, Amount: 9, Reference: open.Reference})
+			}
+			content = capture.NewContent(m.network.ID, record.Nonces.Highest+1-id.GetNonce(0), 1, now+1)
+			content.Key = open.CaptureKey
+		} else {
+			payer := m.drawValue(0, m.random.IntN(m.accountCount))
+			m.nonces[0][payer]++
+			content = protocol.NewAuthorizeOperation(&protocol.AuthorizationTerms{
+				CaptureKey: m.keys[1], Amount: 200, IsReserved: slot%3 > 0, ExpiresAt: now + protocol.Timestamp(m.drawValue(2, 4, 1000)),
+				Reference: fmt.Append(nil, m.random.Uint64()),
+			}).NewContent(m.network.ID, allocations[payer].Address, m.nonces[0][payer], now+1)
+			content.Key, content.HasMaxFee, content.MaxFee = m.keys[payer], true, 1
+		}
+		transactions = append(transactions, content.AttachSignature(protocol.Signature{}))
+	}
+	return transactions
+}
+
 // executeReference executes a new block on the reference state.
 func (m *interleaving) executeReference() (candidates *protocol.Body, result *ledger.Result) {
 	versions := []protocol.FormatVersion{protocol.Version1, protocol.Version4, protocol.Version}
@@ -54,6 +84,9 @@ func (m *interleaving) executeReference() (candidates *protocol.Body, result *le
 			content.HasMaxFee, content.MaxFee = false, 0
 			body.Transactions[index] = content.AttachSignature(protocol.Signature{})
 		}
+	}
+	if m.version.IsCurrent() {
+		body.Transactions = append(body.Transactions, m.makeAuthorizationTransactions()...)
 	}
 	if channel := m.reference.Head().Channels[1]; len(body.Slices) > 0 && body.Slices[0].FirstIndex != channel.Inbox.Size {
 		body.Slices = nil

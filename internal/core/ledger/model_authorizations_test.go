@@ -379,7 +379,10 @@ func (m *modelMachine) drawAuthorizationTransaction(t *rapid.T, blockTime protoc
 			operation = protocol.NewOrderOperation(order)
 		}
 		content = operation.NewContent(m.network.ID, sender, account.Nonces.Highest+rapid.Uint64Range(1, 9).Draw(t, "nonce"), blockTime)
-		content.HasMaxFee, content.MaxFee = true, 2
+		if content.HasMaxFee, content.MaxFee = true, 2; rapid.IntRange(0, 3).Draw(t, "has key") == 3 {
+			content.PaymentKey, content.Nonce = protocol.PaymentKey{2, byte(len(m.signed)), byte(len(m.signed) >> 8)}, 0
+			content.KeyPoint = uint64(len(listKeys(m.models[0].usedKeys, sender)))
+		}
 		for index := range modelAddressCount {
 			if owner := m.network.GetAccount(0, firstModelAccount+index); owner.Address == sender {
 				content.Key = owner.Key.PublicKey()

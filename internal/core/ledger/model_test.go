@@ -202,7 +202,10 @@ func newModelDebit(transaction *protocol.Transaction, nonce, fee uint64) protoco
 	}
 	if terms := new(protocol.AuthorizationTerms); transaction.Kind == protocol.KindAuthorize && codec.Decode(transaction.Payload,
 		terms) == nil {
-		receipt.Reference = terms.Reference
+		if receipt.Reference, terms.ExpiresAt = terms.Reference, 0; !transaction.PaymentKey.IsZero() {
+			digest := sha256.Sum256(append([]byte("NTD\x01"), codec.Encode(terms)...))
+			receipt.ImportedNonce = binary.BigEndian.Uint64(digest[:])
+		}
 	}
 	return receipt
 }

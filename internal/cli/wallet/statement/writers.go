@@ -76,6 +76,8 @@ func formatCells(receipt *protocol.Receipt) []string {
 	}
 	if entry.Nonce != 0 {
 		id, nonce = entry.ID.String(), strconv.FormatUint(entry.Nonce, 10)
+	} else if entry.AuthorizationID != nil { // The ID of the entry that has opened it.
+		id = entry.ID.String()
 	}
 	if !entry.PaymentKeyHash.IsZero() {
 		paymentKeyHash = entry.PaymentKeyHash.String()

@@ -126,7 +126,9 @@ func describeDebit(debit *protocol.Receipt, transaction *protocol.Transaction, n
 	if transaction.Kind.HasReference() {
 		debit.Reference = transaction.Payload
 	} else if transaction.Kind == protocol.KindAuthorize {
-		debit.Reference = protocol.ReadTermsReference(transaction.Payload)
+		if debit.Reference = protocol.ReadTermsReference(transaction.Payload); !transaction.PaymentKey.IsZero() {
+			debit.ImportedNonce = protocol.ComputeTermsDigest(transaction.Payload)
+		}
 	}
 }
 
