@@ -145,9 +145,8 @@ func (e *Engine) validateResult(memberIndex int, result *Result) error {
 
 // queueResult keeps the leader's first result for a queued proposal.
 func (s *epochState) queueResult(result *Result) {
-	index := slices.IndexFunc(s.proposals, func(proposal *pendingProposal) bool { return proposal.view == result.View })
-	if index >= 0 && !s.proposals[index].hasReceivedResult {
-		s.proposals[index].result, s.proposals[index].hasReceivedResult = result, true
+	if proposal := s.findProposal(result.View); proposal != nil && !proposal.hasReceivedResult {
+		proposal.result, proposal.hasReceivedResult = result, true
 	}
 	if result.Majority != nil && result.View <= s.view {
 		s.majorityView = max(s.majorityView, result.View)
@@ -186,8 +185,7 @@ func (e *Engine) verifyMajority(proposal *pendingProposal, parentHash protocol.H
 	return nil
 }
 
-// storeNotarizedProposal stores the block of a proposal for which this validator will not vote. The result needs no proof, because only
-// a block that a certificate names, or its ancestor, is ever executed or extended.
+// storeNotarizedProposal stores the block of a proposal for which this validator will not vote. It requires isResultCertified.
 func (e *Engine) storeNotarizedProposal(now time.Time, proposal *pendingProposal) error {
 	leader := e.epoch.members[e.epoch.getLeaderIndex(proposal.view)].id
 	err := e.config.Application.StoreProposal(now, leader, proposal.Payload, proposal.result, false)
