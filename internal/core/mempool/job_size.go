@@ -14,6 +14,8 @@ const (
 	// maxVerificationDelay, so that a leader that must propose at once has them.
 	minVerifierJobTransactions = 128
 	maxVerificationDelay       = 125 * time.Millisecond
+	// maxJobTime is a third of the shortest term timeout, because the vote for a new leader's first block can have to wait for a check.
+	maxJobTime = 60 * time.Millisecond
 	// verifierJobTransactions and maxVerifierJobTransactions bound the size at which a check takes no further batch.
 	verifierJobTransactions    = 2048
 	maxVerifierJobTransactions = signature.MaxSumItems - MaxBatchTransactions
@@ -40,15 +42,18 @@ func measureBacklog(now time.Time, sources ...*source) (measured backlog) {
 	return measured
 }
 
-// computeJobLimit divides the unverified transactions of sources between the idle verifiers. A check should end within
-// maxVerificationDelay, because a vote can have to wait for it.
+// computeJobLimit divides the unverified transactions of sources between the idle verifiers. A check for a proposal does not grow
+// by other batches.
 func (p *Pool) computeJobLimit(sources []*source) int {
 	verifier := &p.verifier
 	if verifier.timePerTransaction == 0 {
 		return verifierJobTransactions
 	}
 	limit := measureBacklog(time.Time{}, sources...).unverifiedCount / (p.config.VerifierCount - verifier.activeJobCount)
-	return max(verifierJobTransactions, min(limit, int(maxVerificationDelay/verifier.timePerTransaction), maxVerifierJobTransactions))
+	if required := measureBacklog(time.Time{}, &source{entries: verifier.required}); required.unverifiedCount > 0 {
+		limit = min(limit, required.unverifiedCount)
+	}
+	return max(verifierJobTransactions, min(limit, int(maxJobTime/verifier.timePerTransaction), maxVerifierJobTransactions))
 }
 
 // startDueJobs starts the checks that would gain nothing by waiting. The leader also verifies the batches of a gateway that has few

@@ -37,7 +37,7 @@ func TestCheckGrowsWithTheBacklogAndTheVerifiersSpeed(t *testing.T) {
 	}{
 		{time.Millisecond, 1, 7 * MaxBatchTransactions},
 		{time.Millisecond, 4, 3 * MaxBatchTransactions},
-		{maxVerificationDelay / 2, 1, 2 * MaxBatchTransactions},
+		{maxJobTime / 2, 1, 2 * MaxBatchTransactions},
 		{time.Second, 1, MaxBatchTransactions},
 	} {
 		f := newFixture()
@@ -84,4 +84,12 @@ func TestLeaderVerifiesAQuietGatewaysBatchAloneBesideABacklog(t *testing.T) {
 	f.addBatches(t, 2, 1, 3)
 	f.Tick(startTime)
 	require.Equal(t, 3, f.countVerifying())
+}
+
+func TestCheckForAProposalDoesNotGrowByOtherBatches(t *testing.T) {
+	f := newFixture()
+	f.addVerifiedBacklog(t, 1, time.Millisecond)
+	_, err := f.Resolve(startTime, f.addBatches(t, 2, 12, MaxBatchTransactions)[:2])
+	require.ErrorIs(t, err, ErrUnverified)
+	require.Equal(t, 2*MaxBatchTransactions, f.countVerifying())
 }
