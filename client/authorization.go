@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/protocol"
@@ -41,6 +42,8 @@ func (a *Account) BuildTerms(request AuthorizationRequest) (*protocol.Authorizat
 		return nil, fmt.Errorf("%w: its lifetime must be positive and at most %d days", ErrInvalidAuthorization, lifetime/(24*time.Hour))
 	case request.ValidFor != 0 && terms.ExpiresAt != 0:
 		return nil, fmt.Errorf("%w: it has both a lifetime and an expiry", ErrInvalidAuthorization)
+	case slices.Contains(terms.Payees, protocol.Address{}): // A JSON null decodes to it.
+		return nil, fmt.Errorf("%w: a payee is the zero address", ErrInvalidAuthorization)
 	case request.ValidFor != 0:
 		// The ledger measures the limit from a block time that can lag the estimate.
 		terms.ExpiresAt = now.Add(min(request.ValidFor, lifetime-time.Minute))

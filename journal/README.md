@@ -156,4 +156,4 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Names with one meaning, and mechanisms that stay separate](names.md)
 - [Running many local networks without collisions or orphans](devnet.md)
 - [Requests, refunds, webhooks and proofs without a ledger change](requests-and-refunds.md)
-- [Authorizations: holds, mandates and hash locks](authorizations.md)
+- [Authorizations: holds, mandates and hash locks](authorizations.md), and [their review](authorizations-review.md)

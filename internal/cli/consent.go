@@ -36,6 +36,18 @@ func confirmOnTerminal(command *cobra.Command, question string) (bool, error) {
 	}
 }
 
+// addRecipientConsentFlag adds --yes. Its result calls confirmRecipient only at a terminal, and without that flag.
+func addRecipientConsentFlag(command *cobra.Command) func(context.Context, walletRun, protocol.Address) error {
+	isConfirmed := command.Flags().BoolP("yes", "y", false,
+		"at a terminal, do not ask before paying a recipient that has no account or whose shard does not certify")
+	return func(ctx context.Context, run walletRun, recipient protocol.Address) error {
+		if *isConfirmed || !isInteractive(command) {
+			return nil
+		}
+		return confirmRecipient(ctx, run, recipient)
+	}
+}
+
 // confirmRecipient returns an error unless recipient is ready for a payment, or the user consents to pay it.
 func confirmRecipient(ctx context.Context, run walletRun, recipient protocol.Address) error {
 	statuses, err := run.client.CheckRecipients(ctx, []protocol.Address{recipient})

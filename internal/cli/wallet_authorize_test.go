@@ -174,6 +174,8 @@ func TestCapturesAndReleasesFromSeveralHostsAgree(t *testing.T) {
 	} {
 		require.Equal(t, "invalid_request", hosts[0].sendRequest(t, paths[0]+"/captures", "", body)["code"], body)
 	}
+	body := fmt.Sprintf(`{"type":"hold","capture_key":%q,"amount":"1","payees":[null]}`, readPublicKey(user, "shop.key"))
+	require.Equal(t, "invalid_request", payer.sendRequest(t, "/v1/authorizations", "null payee", body)["code"])
 }
 
 func TestQuorumGivesAndRevokesAMandateThatOutlastsItsLimit(t *testing.T) {

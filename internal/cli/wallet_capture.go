@@ -61,8 +61,8 @@ func newWalletCaptureCommand(flags *walletFlags) *cobra.Command {
 	})
 	reference := command.Flags().String("reference", "",
 		fmt.Sprintf("`text` of at most %d bytes that the payer and each recipient see", protocol.MaxReferenceBytes))
-	getMaxFee := addMaxFeeFlag(command)
-	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) (err error) {
+	getMaxFee, requireConsent := addMaxFeeFlag(command), addRecipientConsentFlag(command)
+	return flags.setWalletAction(command, func(_ context.Context, run walletRun) error {
 		errs := make([]error, len(run.arguments))
 		capture.Authorization, errs[0] = protocol.ParseAuthorizationID(run.arguments[0])
 		capture.Legs, capture.MaxFee = make([]protocol.CaptureLeg, len(run.arguments)-1), getMaxFee()
@@ -73,6 +73,18 @@ func newWalletCaptureCommand(flags *walletFlags) *cobra.Command {
 		if err := cmp.Or(errs...); err != nil {
 			return err
 		}
+		for _, leg := range capture.Legs {
+			if leg.Recipient == (protocol.Address{}) {
+				continue
+			}
+			checkContext, cancel := run.startTimeout() // An earlier question can outlast the timeout.
+			err := requireConsent(checkContext, run, leg.Recipient)
+			if cancel(); err != nil {
+				return err
+			}
+		}
+		ctx, cancel := run.startTimeout()
+		defer cancel()
 		currency := run.readCurrency(ctx)
 		result, _ := run.account.Capture(ctx, capture)
 		output := jsonview.NewCaptureResult(result)

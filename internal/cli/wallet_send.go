@@ -162,15 +162,14 @@ func newWalletSendCommand(flags *walletFlags) *cobra.Command {
 			"Without --valid-for, it signs an expired payment again until --timeout.",
 	}
 	parsePayment := addPaymentFlags(command)
-	isConfirmed := command.Flags().BoolP("yes", "y", false,
-		"at a terminal, do not ask before paying a recipient that has no account or whose shard does not certify")
+	requireConsent := addRecipientConsentFlag(command)
 	return flags.setWalletAction(command, func(ctx context.Context, run walletRun) error {
 		payment, err := parsePayment(run.arguments)
 		if err == nil {
 			err = run.account.ValidatePayment(payment)
 		}
-		if err == nil && !*isConfirmed && isInteractive(command) {
-			err = confirmRecipient(ctx, run, payment.Recipient)
+		if err == nil {
+			err = requireConsent(ctx, run, payment.Recipient)
 		}
 		if err != nil {
 			return err

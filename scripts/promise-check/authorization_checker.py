@@ -5,12 +5,20 @@ from __future__ import annotations
 from collections import Counter, defaultdict
 from typing import TYPE_CHECKING
 
-from formats import (AUTHORIZE_KIND, CAPTURE_KIND, CAPTURE_NONCE_BASE, DEBIT, RELEASE, RELEASE_KIND, Receipt, Transfer, compute_hash,
-                     encode_authorization_id, encode_tag, get_shard)
+from formats import (AUTHORIZE_KIND, CAPTURE_KIND, CAPTURE_NONCE_BASE, DEBIT, REJECTED, RELEASE, RELEASE_KIND, Receipt, Transfer,
+                     compute_hash, encode_authorization_id, encode_tag, get_shard)
 from gateway import Json
 
 if TYPE_CHECKING:
     from checker import Checker
+
+REASON_EXPIRY, REASON_CLOSED, REASON_RESERVED = 26, 28, 29
+
+
+def is_rejected_by_terms(entry: Receipt) -> bool:
+    """Return whether entry is a rejection that AuthorizationChecker justifies."""
+    return entry.kind == REJECTED and (entry.operation, entry.reason) in (
+        (AUTHORIZE_KIND, REASON_EXPIRY), (RELEASE_KIND, REASON_CLOSED), (RELEASE_KIND, REASON_RESERVED))
 
 
 def compute_leg_id(authorization_id: bytes, number: int, index: int) -> bytes:
@@ -82,7 +90,24 @@ class AuthorizationChecker:
         self.checker.counts["authorizations"] += 1
         self.checker.counts["authorizations that expired"] += bool(closings) and closings[0].time > terms["expires_at"]
 
+    def check_rejection(self, entry: Receipt) -> None:
+        """A payer can open an authorization before its expiry, and release one that is open, unless it is a hold that has not expired."""
+        transfer, event = self.checker.transfers[entry.transaction_id]
+        if entry.operation == AUTHORIZE_KIND:
+            self.expect(event["terms"]["expires_at"] <= entry.time, entry.transaction_id, "was rejected before its expiry")
+            return
+        authorization_id, earlier = transfer.content[-1], self.checker.statements[entry.account][:entry.sequence]
+        related = [other for other in earlier if other.kind != REJECTED and encode_authorization_id(other) == authorization_id]
+        terms = self.checker.transfers[related[0].transaction_id][1]["terms"]
+        is_closed = any((other.kind, other.operation) == (RELEASE, RELEASE_KIND) for other in related)
+        is_reserved = not is_closed and terms["is_hold"] and entry.time <= terms["expires_at"]
+        self.expect(is_closed if entry.reason == REASON_CLOSED else is_reserved, authorization_id,
+                    f"has a release that was rejected without cause, for reason {entry.reason}")
+
     def check_record(self) -> None:
+        for entries in self.checker.statements.values():
+            for entry in filter(is_rejected_by_terms, entries):
+                self.check_rejection(entry)
         for opening in list_openings(self.checker.statements):
             self.check_authorization(opening)
         self.checker.expect(not self.unmatched_legs, "AUTHORIZATION", f"{len(self.unmatched_legs)} legs belong to no signed capture")

@@ -10,8 +10,8 @@ from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from authorization_checker import AuthorizationChecker, count_records, list_openings
-from formats import AUTHORIZE_KIND, CAPTURE_NONCE_BASE, RELEASE_KIND
+from authorization_checker import AuthorizationChecker, count_records, is_rejected_by_terms, list_openings
+from formats import CAPTURE_NONCE_BASE
 from formats import (CANCEL_KIND, CANCELLED, CREDIT, DEBIT, FEES, FORFEIT, IMPORT_KIND, IMPORTED, KEYED_NONCE_BASE,
                      REJECTED, RELEASE, TRANSFER_KIND, VOID, ZERO_HASH, Account, CertifiedHeader, Channel, Header,
                      ProofError, Ranges, Reader, Receipt, StakeDocument, Transfer, Tree, compute_hash, compute_root, decode,
@@ -301,8 +301,8 @@ class Checker:
             self.expect(len(nonces) == len(set(nonces)), "LEDGER", f"account {address.hex()} used a nonce twice")
             for entry, balance in zip(entries, balances[address]):
                 totals[RELEASE] -= entry.amount * (entry.kind == ISSUED)
-                if entry.kind == REJECTED and entry.operation not in (RESOLUTION_KIND, ORDER_KIND, AUTHORIZE_KIND, RELEASE_KIND) and not (
-                        entry.reason == INSUFFICIENT_FUNDS and balance < entry.amount + entry.fee):
+                if entry.kind == REJECTED and entry.operation not in (RESOLUTION_KIND, ORDER_KIND) and not (
+                        entry.reason == INSUFFICIENT_FUNDS and balance < entry.amount + entry.fee or is_rejected_by_terms(entry)):
                     self.violations["LEDGER"].append(f"{entry.transaction_id.hex()} was rejected at balance {balance}")
                 if entry.kind == RELEASE or entry.kind == DEBIT and entry.operation:
                     totals[RELEASE] += entry.amount if entry.kind == DEBIT else -entry.amount

@@ -155,7 +155,8 @@ def generate_alterations(record: list[Json], baseline: Checker) -> Iterator[tupl
     yield "capture pays other legs", "its proved signings have", [
         {**event, "legs": [[address, amount + 1] for address, amount in event["legs"]]} if "legs" in event else event for event in record]
     for name, expected, change in (("capture after the expiry", "after its expiry or closing", {"expires_at": 0}),
-                                   ("captures exceed the amount", "per period", {"amount": 1})):
+                                   ("captures exceed the amount", "per period", {"amount": 1}),
+                                   ("mandate cannot be revoked", "rejected without cause", {"is_hold": False})):
         yield name, expected, [{**event, "terms": {**event["terms"], **change}} if "terms" in event else event for event in record]
     yield from generate_sdk_alterations(record, baseline)
     first_plain = next(event for event in events["transfer"] if event["purpose"] == "plain")
