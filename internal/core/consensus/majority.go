@@ -56,10 +56,7 @@ func (e *Engine) pollResult(now time.Time, proposal *pendingProposal) (isWaiting
 	if !e.isShortOfCPU() || proposal.hasReceivedResult || epoch.getLeaderIndex(proposal.view) == epoch.selfIndex {
 		return false
 	}
-	executingStake := epoch.sumStake(func(index int) bool {
-		return index != epoch.selfIndex && epoch.members[index].status.FirstResultView == 0 && e.isActive(now, index)
-	})
-	return epoch.isMajority(executingStake) && !e.pollDeadline(now, proposal.receivedAt.Add(leaderHeartbeatInterval))
+	return e.hasFastMajority() && !e.pollDeadline(now, proposal.receivedAt.Add(leaderHeartbeatInterval))
 }
 
 // recordOwnBlock runs after the execution of this validator's own proposal.

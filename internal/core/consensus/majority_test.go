@@ -165,3 +165,47 @@ func TestOnlyTheLeaderMaySendAResult(t *testing.T) {
 	require.ErrorIs(t, sendResult(c.nodes[5], leader.engine.epoch.view), ErrInvalidMessage)
 	require.ErrorIs(t, sendResult(leader, 0), ErrInvalidMessage)
 }
+
+func TestNeededSlowMemberRaisesTheRoundTripOnlyWithinTheBudget(t *testing.T) {
+	c, _ := startSlowCluster(t, func(*Result) {})
+	c.RunFor(2 * time.Second)
+	engine := c.getLeader().engine
+	require.Equal(t, computeAffordableRoundTrip(engine.epoch.maxTermCount), engine.timing.roundTrip)
+	for leaderCount := 1; leaderCount <= promisedLeaderCount; leaderCount++ {
+		raised := timing{roundTrip: computeAffordableRoundTrip(leaderCount)}
+		require.GreaterOrEqual(t, raised.getUnusedBudget(leaderCount), BaseGracePeriod)
+	}
+
+	c, _ = startUnneededSlowCluster(t)
+	require.Less(t, c.getLeader().engine.timing.roundTrip, ordinaryRoundTrip)
+}
+
+func TestSlowMemberStoresNoResultThatNoCertificateProves(t *testing.T) {
+	c, slow := startUnneededSlowCluster(t)
+	c.getLeader().modifyMessage = func(message *Message) {
+		if message.Result != nil {
+			message.Result.Header.Time += 2
+		}
+	}
+	c.RunFor(2 * periodicInterval)
+	storedCount := slow.storedCount
+	c.requireBlocks(40, 3*time.Second)
+	require.Equal(t, storedCount, slow.storedCount)
+}
+
+func TestMembersOfAnOverloadedShardKeepExecutingAndKeepTheirLeader(t *testing.T) {
+	c := startLedCluster(t, stallStakes)
+	term := c.getLeader().getTerm()
+	c.postponeExecution = func(node *testNode, _ []byte) error {
+		node.engine.ReportOverrun(c.getTime())
+		node.engine.overrun.count++
+		return nil
+	}
+	c.requireBlocks(2, time.Second)
+	require.Less(t, c.requireBlocks(40, 4*time.Second), testBlockInterval+10*time.Millisecond)
+	for _, node := range c.nodes {
+		require.False(t, node.getStatus().IsShortOfCPU)
+		require.True(t, node.engine.getSenderStatus().IsShortOfCPU)
+	}
+	require.Equal(t, term, c.getLeader().getTerm())
+}

@@ -1,39 +1,82 @@
 package consensus
 
-import "time"
+import (
+	"time"
+
+	"github.com/nalora/nalora/internal/core/peer"
+)
 
 // A member decides by its own measurements whether it is short of CPU time, so no leader can make it drop its background work.
 
 const (
+	// overrunTime applies to the smallest block limit. On one core, the measured times of its checks and its execution overlap.
+	overrunTime = 2 * processingAllowance
 	// overrunViewCount finalized views, and at least paceWindow, after its last overrun, a member tries to execute again.
 	overrunViewCount = 16
-	// maxLeaderOverruns is the number of consecutive overruns after which a member does not lead.
+	// maxLeaderOverruns is the number of consecutive overruns after which a leader gives up its term.
 	maxLeaderOverruns = 4
 )
 
-// overrunState describes the work that has exceeded processingAllowance since the last block that did not.
+// overrunState describes the work that has exceeded overrunTime since the last block that did not.
 type overrunState struct {
 	count          int // Of executions.
 	at             time.Time
 	remainingViews int
+	isMeasured     bool // False if the process has only been paused, which says nothing about its speed.
 }
 
-// ReportOverrun tells the engine that a signature check has taken too long, or that the process has been paused and has a backlog.
+// ReportOverrun tells the engine that a signature check has taken too long.
 func (e *Engine) ReportOverrun(now time.Time) {
+	e.recordBacklog(now)
+	e.overrun.isMeasured = true
+}
+
+// recordBacklog also runs after a long pause, when the process's input holds what it lacks.
+func (e *Engine) recordBacklog(now time.Time) {
+	if !e.hasOverrun() {
+		e.overrun.isMeasured = false
+	}
 	e.overrun.at, e.overrun.remainingViews = now, overrunViewCount
 }
 
-// isShortOfCPU reports whether this validator cannot verify and execute in time.
+func (e *Engine) hasOverrun() bool {
+	return e.overrun.remainingViews > 0 || e.tickedAt.Sub(e.overrun.at) < paceWindow
+}
+
+// isKnownToBeSlow is what this validator tells the others.
+func (e *Engine) isKnownToBeSlow() bool {
+	return e.epoch.isExecutionLagging || (e.overrun.isMeasured && e.hasOverrun())
+}
+
+// isShortOfCPU reports whether this validator leaves the verification and the execution to faster members. If those are no majority,
+// the whole shard is overloaded, and that would only keep it from working ahead.
 func (e *Engine) isShortOfCPU() bool {
-	return e.epoch.isExecutionLagging || e.overrun.remainingViews > 0 || e.tickedAt.Sub(e.overrun.at) < paceWindow
+	return e.epoch.isExecutionLagging || (e.hasOverrun() && e.hasFastMajority())
 }
 
-// isTooSlowToLead is stricter than isShortOfCPU, because one slow block must not end a term.
+// hasFastMajority reports whether the other active members that are not short of CPU time hold over half of the stake.
+func (e *Engine) hasFastMajority() bool {
+	epoch := e.epoch
+	return epoch.isMajority(epoch.sumStake(func(index int) bool {
+		return index != epoch.selfIndex && !epoch.members[index].status.IsShortOfCPU && e.isActive(e.tickedAt, index)
+	}))
+}
+
+// IsMemberShortOfCPU reports whether the member with id says so of itself.
+func (e *Engine) IsMemberShortOfCPU(id peer.ID) bool {
+	index, isMember := e.epoch.memberIndexes[id]
+	return isMember && e.epoch.members[index].status.IsShortOfCPU
+}
+
+// isTooSlowToLead ends by itself in a stall, so faulty leaders cannot keep the honest ones skipped. One slow block does not end a term.
 func (e *Engine) isTooSlowToLead() bool {
-	return e.epoch.isExecutionLagging || (e.isShortOfCPU() && e.overrun.count >= maxLeaderOverruns)
+	epoch := e.epoch
+	isEstablished := epoch.getLeaderIndex(epoch.view) == epoch.selfIndex && !epoch.establishedAt.Before(epoch.termEnteredAt)
+	return epoch.isExecutionLagging ||
+		(e.tickedAt.Sub(e.overrun.at) < paceWindow && (!isEstablished || e.overrun.count >= maxLeaderOverruns) && e.hasFastMajority())
 }
 
-// finishExecutions ends the executions of the previous Tick, and compares their time with processingAllowance.
+// finishExecutions ends the executions of the previous Tick, and compares their time with overrunTime.
 func (e *Engine) finishExecutions(now time.Time) {
 	var verificationTime, executionTime time.Duration
 	var size float64
@@ -46,7 +89,7 @@ func (e *Engine) finishExecutions(now time.Time) {
 	}
 	switch {
 	case size == 0:
-	case (verificationTime + executionTime).Seconds() > size*processingAllowance.Seconds():
+	case (verificationTime + executionTime).Seconds() > size*overrunTime.Seconds():
 		e.overrun.count++
 		e.ReportOverrun(now)
 	default:

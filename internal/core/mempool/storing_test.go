@@ -8,7 +8,7 @@ import (
 )
 
 func TestStoringPoolVerifiesOnlyTheShareOfAnUnservedGateway(t *testing.T) {
-	const batchTransactions, slowJobTime = 512, 60 * time.Millisecond
+	const batchTransactions, slowJobTime = 512, 50 * time.Millisecond
 	for _, lastJobTime := range []time.Duration{0, slowJobTime} {
 		f := newFixture()
 		f.SetStoring(true)
@@ -29,12 +29,12 @@ func TestOverrunIsReportedOncePerSlowCheck(t *testing.T) {
 	f := newFixture()
 	f.addBatches(t, 1, 1, 200)
 	f.StartVerifiers(startTime)
-	f.executor.RunAll(startTime.Add(maxVerificationDelay / 2))
+	f.executor.RunAll(startTime.Add(overrunTime / 2))
 	require.False(t, f.TakeOverrun(startTime.Add(time.Hour)))
 
 	f.addBatches(t, 2, 1, 300)
 	f.StartVerifiers(startTime)
-	require.False(t, f.TakeOverrun(startTime.Add(maxVerificationDelay/2)))
-	require.True(t, f.TakeOverrun(startTime.Add(maxVerificationDelay)))
-	require.False(t, f.TakeOverrun(startTime.Add(maxVerificationDelay)))
+	require.False(t, f.TakeOverrun(startTime.Add(overrunTime/2)))
+	require.True(t, f.TakeOverrun(startTime.Add(overrunTime)))
+	require.False(t, f.TakeOverrun(startTime.Add(overrunTime)))
 }

@@ -96,7 +96,7 @@ func (p *Pool) startJobs(startedAt time.Time, sources []*source) {
 			return
 		}
 		p.verifier.activeJobCount++
-		p.verifier.overrunAt = startedAt.Add(maxVerificationDelay * time.Duration(1+transactionCount/(2*verifierJobTransactions)))
+		p.verifier.overrunAt = startedAt.Add(overrunTime * time.Duration(1+transactionCount/(2*verifierJobTransactions)))
 		var invalidIndexes []int
 		p.config.Executor.Go(func() { invalidIndexes = findInvalidSignatures(job) }, func(now time.Time) {
 			p.verifier.activeJobCount--
