@@ -65,7 +65,7 @@ type connection struct {
 	transport
 	tickets       *ticketBook
 	watch         atomic.Pointer[stallWatch] // The newest one.
-	resultLatency atomic.Int64               // The time.Duration of the newest single transfer.
+	resultLatency atomic.Int64               // The time.Duration of the newest single transfer or first read.
 	network       protocol.NetworkID
 	discovery     *discovery
 	confirmedAt   atomic.Int64 // Of the newest response if it announced no newer gateway list, in Unix nanoseconds.

@@ -63,7 +63,11 @@ func (a *Account) readSigningState(ctx context.Context) error {
 		return err
 	}
 	_, err = lightclient.Query(ctx, c.verifier, address.Shard, func(ctx context.Context, source *lightclient.Gateway) (bool, error) {
-		response, err := getService(source).GetAccount(ctx, &api.GetAccountRequest{Token: codec.Encode(token), WithTariff: true})
+		opened, sentAt := source.Provider.(*connection), time.Now()
+		response, err := opened.getService().GetAccount(ctx, &api.GetAccountRequest{Token: codec.Encode(token), WithTariff: true})
+		if opened.GetRoundTripTime() > 0 { // The payment then avoids a slow gateway. A browser cannot tell that from a slow link.
+			opened.resultLatency.Store(int64(time.Since(sentAt)))
+		}
 		view, viewErr := decodeResponse[protocol.AccountView](response.GetAccountView(), err)
 		proof, proofErr := decodeResponse[protocol.TariffProof](response.GetTariffProof(), err)
 		if err := cmp.Or(viewErr, proofErr); err != nil {
