@@ -31,6 +31,31 @@ successors have about 2,900. Of the difference, about 250 are the stream and the
 
 A returning phone of the benchmark now holds three tickets instead of a first contact's one or two, because witnesses grant theirs at each epoch change. One-core gateways are pinned. Both favor the new figures.
 
+## Measurements
+
+"Quiet" is a 32-core machine of its own at 8ddd1bbc, and "shared" is 16 cores of a busy one at eee1e630, or for a row's last run with the next change. Each figure is one run. No old version ran alternately.
+
+| Case | Quiet | Shared |
+| --- | --- | --- |
+| `stall-phones.toml`: the last result after the quorum's return | 2.0 s | 1.6, 1.5, 1.5 s |
+| The same with three gateways and epochs of 30 s, where it was 9 s or more | | 3.2, 3.2 s. The last were phones with blocked UDP; all others took at most 2.5 s. |
+| `stall-epoch.toml`, 100,900 phones: p50, and the last | 9.0 s; 858 had no result when the run ended after 12 s | 7.3 s; 9.7 s |
+| `slow-gateway.toml`: p99 in ms, with a hedge after 1 s (quiet) or 0.7 s (shared) | 1,021 | 973, 966, and 731 once a slow read counted |
+| A first contact at 80 ms, p50, where it was 669 ms | 328 ms | |
+| 25,000/s from 300 firms, and from one client: settled per second; p99 in ms | 24,760; 195, and 24,891; 32 | |
+| 20,000 new transfers/s and as many retries | 19,859; 35 ms | |
+| `combined-committees.toml` | A gap of 4.0 s after the stall, and results up to 23 s after it. 17 payments were refused, probably first contacts whose fee limit became 0. | |
+| A second host at 1.6 Mbit/s and 150 ms, beside 52,000 keyed payments/s, after 35,000 to 2.1 million keys | | 484, 325, 351, 478 ms, under a new random key each |
+
+**100,000 phones in 5 s is missed.** In a profile of 19,500, the gateways spent 0.2 ms per phone in all, and 46% of that in pushing two notices and a result, half of which was the kernel's loopback path. Three cores
+therefore need about 6.5 s. Polls took a further share, so those of a watch are now 18 s apart, and unanswered ones 2 s; that gain was not measured by itself.
+
+In two of the first three runs with a slow gateway, one first contact waited 3.0 and 3.2 s. The likely cause is a slow read followed by an overload reply at the same gateway, so a slow read now sends the payment elsewhere. In one run since, the longest wait was 1.5 s.
+
+**The client's CPU time.** With one client at 180,000/s, `Submit` and the handling of results took about 3.5 µs per transfer, and "final to verified" stayed at 78 ms at p50, as before. With 300 firms the load took 127 µs
+instead of 135, because each batch of one or two transfers costs its client a certificate and two packets. Small batches now wait up to 50 ms under a backlog, and a message is one packet; neither gain was measured by itself.
+On separate machines the load still took 84 to 97 µs per transfer at saturation.
+
 ## Changed tests
 
 | Test | Change |
