@@ -44,7 +44,8 @@ var (
 // Conditions of a validator.
 var (
 	CodeRecovering = defineCode("recovering", SeverityUnready, "restart recovery has not finished",
-		"It needs replies from members with more than 2/3 of the stake, or from voting members with 1/3. Start those that are down.")
+		"It needs replies from voting members with 1/3 of the stake, or from members with more than 2/3 and a gateway, "+
+			"the off-site one if there is one. Start those that are down.")
 	CodeNotVoting = defineCode("not_voting", SeverityUnready, "the member has voted for none of the recent blocks",
 		"Check its CPU, disk and links to the leaders, and its log for rejected proposals.")
 	CodeClockBehind = defineCode("clock_behind", SeverityError, "the clock is too far behind the committee's to vote for its blocks",

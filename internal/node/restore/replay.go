@@ -94,7 +94,8 @@ func (r *restorer) findContinuation(parent *protocol.Header) (selected *continua
 		return nil, err
 	}
 	if tip := r.Chain.Tip(); children == nil && (tip == nil || !ceremony.IsRestartBetween(otherView, tip.Certificate.Vote.View)) {
-		return nil, fmt.Errorf("the archive continues another branch at height %d; restore into an empty data directory", parent.Height+1)
+		return nil, fmt.Errorf("the archive continues another branch at height %d; restore into an empty data directory, "+
+			"without the markers of this branch's snapshots", parent.Height+1)
 	}
 	for _, child := range children {
 		if selected == nil {
