@@ -32,7 +32,11 @@ func (e *SnapshotExport) ReadParts(now time.Time, done func(parts PartList, err 
 			delete(served.requests, requester)
 		}
 	}
+	var snapshot *servedSnapshot
 	e.chain.ServeParts(now, requester, request, func(_ time.Time, parts PartList, err error) {
+		if err == nil && request.Kind == PartHeader { // The job has counted the chunks, which visits every span.
+			e.Header, e.layout = snapshot.Tip.Header, snapshot.getLayout()
+		}
 		for range parts {
 			var hasNext bool
 			e.next, hasNext = e.layout.findNextPart(e.next)
@@ -41,8 +45,8 @@ func (e *SnapshotExport) ReadParts(now time.Time, done func(parts PartList, err 
 		done(parts, err)
 	})
 	for _, served := range e.chain.served {
-		if _, isUsed := served.requests[requester]; isUsed && request.Kind == PartHeader {
-			e.Header, e.layout = served.Tip.Header, served.getLayout()
+		if _, isUsed := served.requests[requester]; isUsed {
+			snapshot = served
 		}
 	}
 }
