@@ -65,3 +65,13 @@ The simulator's batches are too small to be reused, and its downloads rarely def
 None failed. With the overwriting and an outbox that kept its references' pointers, 2 of 16 did.
 
 The fixes 5155a83 and 49dd1e8 were read by a model that did not write them. The first only discounts more logs. The second changes nothing in an epoch without a restart order, whose first view is 1.
+
+## Larger blocks
+
+No second reader has checked these yet.
+
+| Check | Change | Reason |
+| --- | --- | --- |
+| `TestOrdersOfOneGatewayNeitherSlowABlockNorHaveAnothersSkipped` | 16 orders per batch instead of 32 | An order costs 128, so that the largest proposal still has at most 256. |
+| `TestBlockLimitGrowsAfterQuickViewsAndShrinksAfterSlowOnes` | 15 full blocks to reach the maximum, and the credit limit at both ends instead of its half | Credits no longer grow above a cost of 12,288. |
+| Simulator seeds that 3 divides | Every block may be proposed early | Their blocks are otherwise too small. |
