@@ -123,6 +123,18 @@ func TestBrowserKeepsOnlyItsOldestAndNewestOverdueAttempt(t *testing.T) {
 	require.Equal(t, []*Attempt{f.started[0], f.started[4]}, f.open)
 }
 
+func TestRepeatedBatchAtOneGatewayKeepsTheAttemptAtAnother(t *testing.T) {
+	f := newFixture(&Submissions, newGateways(2, 0), 0)
+	f.addTransfer()
+	first, _ := f.awaitAttempt()
+	second, _ := f.awaitAttempt()
+	f.now = f.now.Add(overdueDelay)
+	second.hedgeTransfers(f.now)
+	f.now = f.now.Add(time.Second)
+	third := f.startAttempt(f.now, first.route, f.takeRetries())
+	require.Equal(t, []*Attempt{first, second, third}, f.open)
+}
+
 func TestStallProofEndsTheBackoffOfEarlierFailures(t *testing.T) {
 	f, held := startPhone(1, 0, 0)
 	for range 6 { // The gateway holds the request, and then stops.
