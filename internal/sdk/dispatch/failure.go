@@ -19,6 +19,9 @@ const (
 	// maxDatagramDeferral is the time after an overload reply in which no gateway gets a handshake. A faulty gateway could otherwise
 	// keep a phone that has no other ticket from the others.
 	maxDatagramDeferral = 1500 * time.Millisecond
+	// deferralLifetime is the time after a gateway's overload reply in which its silence causes no handshake with it. It exceeds the
+	// longest retry delay. A later silence can mean that the phone has moved to a network that blocks UDP.
+	deferralLifetime = 20 * time.Second
 	// fundsTimeout is the time for which a refusal for lack of funds needs every gateway's word. Only one of them may have the
 	// block with a credit that the caller has just verified.
 	fundsTimeout = 6 * time.Second
@@ -84,7 +87,7 @@ func (a *Attempt) deferToArchive(now time.Time, transfer *Transfer) {
 	if transfer.deferredBy == 0 && a.lane.findAvailableBits(now)&^(transfer.refusedBy|a.route.bit) != 0 {
 		transfer.deferredBy = a.route.bit
 	} else {
-		transfer.refusedBy, transfer.deferredBy, transfer.lateAt, transfer.isArchived = 0, 0, 0, true // That lane has other bits.
+		transfer.refusedBy, transfer.deferredBy, transfer.lateAt, transfer.isArchived = 0, 0, 0, true
 	}
 }
 
@@ -97,7 +100,7 @@ func (a *Attempt) recordRefusal(now time.Time, refusal *Failure) time.Duration {
 		a.route.limitWindow()
 	}
 	if isOverload && a.hasDatagrams {
-		if a.route.hasDeferred = true; l.deferredAt.IsZero() {
+		if a.route.deferredAt = now; l.deferredAt.IsZero() {
 			l.deferredAt = now
 		}
 	}
@@ -114,13 +117,12 @@ func (a *Attempt) recordRefusal(now time.Time, refusal *Failure) time.Duration {
 func (a *Attempt) applyRefusal(now time.Time, transfer *Transfer, refusal *Failure) (isLater, hasEnded bool) {
 	isPermanent := refusal.RetryAfter == 0 && transfer.Debit == nil
 	requiredCount := min(2, len(a.lane.routes))
-	if refusal.Code == api.RefusalCode_REFUSAL_CODE_UNKNOWN_SENDER || refusal.Code == api.RefusalCode_REFUSAL_CODE_CANNOT_PAY_FEE {
-		if transfer.unfundedAt.IsZero() {
-			transfer.unfundedAt = now
-		}
-		if now.Sub(transfer.unfundedAt) < fundsTimeout {
-			requiredCount = len(a.lane.routes)
-		}
+	if transfer.unfundedAt.IsZero() &&
+		(refusal.Code == api.RefusalCode_REFUSAL_CODE_UNKNOWN_SENDER || refusal.Code == api.RefusalCode_REFUSAL_CODE_CANNOT_PAY_FEE) {
+		transfer.unfundedAt = now
+	}
+	if now.Sub(transfer.unfundedAt) < fundsTimeout {
+		requiredCount = len(a.lane.routes)
 	}
 	if isPermanent {
 		transfer.refusedBy |= a.route.bit

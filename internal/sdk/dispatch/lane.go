@@ -196,8 +196,9 @@ func (l *Lane) openArchive(now time.Time) *Lane {
 		for index, other := range l.routes {
 			gateways[index] = other.Gateway
 		}
-		l.archive = NewLane(now, &archive, gateways, l.driver, l.random)
+		l.archive = NewLane(now, &archive, nil, l.driver, l.random)
 		l.archive.parent = l
+		l.archive.SetGateways(now, gateways)
 	}
 	if l.archive.isIdle() {
 		l.archive.timeoutCount = 0

@@ -53,7 +53,7 @@ type route struct {
 	backoff        time.Duration // 0 unless the gateway has failed since that result.
 	retryAt        time.Time
 	requestedUntil time.Time // The gateway has asked for no request before this time.
-	hasDeferred    bool      // It has reported an overload by datagram.
+	deferredAt     time.Time // Of its newest overload reply by datagram.
 	watchCount     int
 	isWatched      bool
 }
@@ -81,6 +81,9 @@ func (l *Lane) SetGateways(now time.Time, gateways []Gateway) {
 	l.nextRoute = len(l.routes)
 	for _, gateway := range added {
 		bit := uint64(1) << bits.TrailingZeros64(^usedBits)
+		if l.parent != nil { // The attempts of both lanes can refuse one transfer.
+			bit = l.parent.findRoute(gateway).bit
+		}
 		usedBits, l.routes = usedBits|bit, append(l.routes, &route{Gateway: gateway, bit: bit, window: maxRouteWindow})
 	}
 	for _, attempt := range l.attempts {
