@@ -291,7 +291,8 @@ func (n *connection) queryEpoch(ctx context.Context, epoch uint64, withTariff bo
 		state.tariff, state.resumption = message.Tariff, cmp.Or(state.resumption, message.Resumption)
 	}
 	if reply.Notice != nil {
-		state.closingHash, state.isOpen = reply.Notice.ClosingHash, reply.IsEpochOpen
+		state.closingHash = reply.Notice.ClosingHash
+		state.isOpen = reply.OpenEpoch == protocol.FormatOpenEpoch(n.network, n.gateway.Shard, epoch)
 	}
 	return state, nil
 }

@@ -19,7 +19,7 @@ const (
 	// MaxSilence is the time after which a gateway forgets an exchange without a request. It is also the shortest timeout of common NATs.
 	MaxSilence = 30 * time.Second
 
-	maxTicketBytes = 255
+	maxTicketBytes, maxStatementBytes = 255, 255
 	// maxReplyMessages permits a single.Resumption and the result.
 	maxReplyMessages = 2
 )
@@ -149,8 +149,9 @@ type Reply struct {
 	Time         protocol.Timestamp
 	Messages     [][]byte // Encodings of single.Message.
 	Notice       *Notice
-	// IsEpochOpen accompanies a Notice, and states that the watched epoch is the current one of the gateway's shard.
-	IsEpochOpen bool
+	// OpenEpoch accompanies a Notice if the watched epoch is the gateway's current one. It is the result of protocol.FormatOpenEpoch,
+	// because a ticket does not show which network and shard its gateway serves.
+	OpenEpoch string
 }
 
 // Code implements codec.Value.
@@ -166,5 +167,5 @@ func (r *Reply) Code(c *codec.Codec) {
 	r.Time.Code(c)
 	codec.List(c, &r.Messages, maxReplyMessages, func(message *[]byte, c *codec.Codec) { c.Bytes(message, MaxReplyBytes) })
 	codec.Optional(c, &r.Notice, (*Notice).Code)
-	c.Bool(&r.IsEpochOpen)
+	c.String(&r.OpenEpoch, maxStatementBytes)
 }

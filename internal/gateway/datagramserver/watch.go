@@ -56,7 +56,9 @@ func (e *exchange) sendNotice() {
 	view, reply := e.server.config.Follower.GetView(), datagram.Reply{Stage: datagram.StageFinal, Notice: notice}
 	var chain []byte
 	chain, notice.ClosingHash = e.server.config.Shard.FindEpochEnd(e.watch.Epoch)
-	reply.IsEpochOpen = chain == nil && view.Version.Committee.Document.Epoch == e.watch.Epoch
+	if header := &view.Tip.Header; chain == nil && view.Version.Committee.Document.Epoch == e.watch.Epoch && e.watch.Height == 0 {
+		reply.OpenEpoch = protocol.FormatOpenEpoch(header.Network, header.Shard, e.watch.Epoch)
+	}
 	if e.watch.WithTariff {
 		if chain != nil {
 			reply.Messages = append(reply.Messages, codec.Encode(&single.Message{Resumption: &single.Resumption{Chain: chain}}))

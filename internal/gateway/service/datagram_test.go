@@ -304,6 +304,16 @@ func TestEndOfAStallPushesTheResultTheChainAndTheWitnessesHash(t *testing.T) {
 	require.Equal(t, transfer.ID, f.verifyReceipts(messages[1].Receipt)[0].TransactionID)
 }
 
+func TestStatementOfAnOpenEpochNamesTheNetworkAndTheShard(t *testing.T) {
+	f := newDatagramFixture(t, 1<<20)
+	for epoch, expected := range []string{protocol.FormatOpenEpoch(f.network.ID, 0, 0), ""} {
+		asking := f.newPhone(datagram.Request{Watch: &datagram.Watch{Epoch: uint64(epoch)}})
+		asking.sendRequest()
+		reply, _ := asking.requireReply(datagram.StageFinal)
+		require.Equal(t, expected, reply.OpenEpoch)
+	}
+}
+
 func TestOneOriginCannotFillTheTable(t *testing.T) {
 	f := newDatagramFixture(t, 16<<10)
 	hog := f.newPhone(datagram.Request{Counter: 1, Credit: &single.CreditQuery{Source: 1, OutboxIndex: 9}})
