@@ -74,18 +74,22 @@ func (c *Client) admitToLane(pending *transfer) error {
 }
 
 // StartAttempt implements dispatch.Driver. The attempt gets a stream of its own until the gateway has confirmed an exchange, which
-// a half-duplex proxy never does.
+// a half-duplex proxy never does. The successor of a confirmed one needs no such wait, which is longest at an overloaded gateway.
 func (l *batchLane) StartAttempt(attempt *dispatch.Attempt) {
 	now, gateway := time.Now(), getConnection(attempt.Gateway)
 	if l.links[gateway] == nil {
 		l.links[gateway] = &link{}
 	}
 	link := l.links[gateway]
-	if (link.exchange == nil || link.exchange.isRetired) && now.Sub(link.sentAt) < maxExchangeSilence && now.After(link.retryAt) {
+	switch previous := link.exchange; {
+	case previous != nil && !previous.isRetired, now.Sub(link.sentAt) >= maxExchangeSilence:
+	case previous != nil && previous.isConfirmed:
+		link.exchange, link.retryAt = l.openExchange(gateway), time.Time{}
+		link.exchange.isUsable = true
+	case now.After(link.retryAt):
 		link.exchange, link.retryAt = l.openExchange(gateway), now.Add(exchangeRetryDelay)
 	}
-	if link.sentAt = now; link.exchange != nil && link.exchange.isOpen && !link.exchange.isRetired && !attempt.ReadsArchive {
-		link.retryAt = time.Time{}
+	if link.sentAt = now; link.exchange != nil && link.exchange.isUsable && !link.exchange.isRetired && !attempt.ReadsArchive {
 		link.exchange.addAttempt(now, attempt)
 	} else {
 		l.openRequest(gateway, attempt).addAttempt(now, attempt)

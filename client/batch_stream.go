@@ -38,18 +38,21 @@ type resultMessage interface {
 
 // resultStream is a call of Exchange, or one of Submit or WatchCredits for one attempt.
 type resultStream struct {
-	lane    *batchLane
-	gateway *connection
-	ctx     context.Context
-	cancel  context.CancelFunc
-	wakeUp  chan struct{} // Of an exchange's sender.
+	lane       *batchLane
+	gateway    *connection
+	ctx        context.Context
+	cancel     context.CancelFunc
+	wakeUp     chan struct{} // Of an exchange's sender.
+	hasMessage bool          // The receiver owns it.
 	// The lane's mutex guards the rest.
 	requests  []streamRequest // The open ones, in order.
 	unsent    []*dispatch.Attempt
 	nextIndex uint32
 	sentAt    time.Time
-	isOpen    bool // The gateway has sent a message.
-	isRetired bool // It gets no further attempt, and ends with its last one.
+	isUsable  bool // It or its predecessor is confirmed.
+	// isConfirmed means that the gateway has sent a heartbeat, or has refused a usable exchange as overloaded.
+	isConfirmed bool
+	isRetired   bool // It gets no further attempt, and ends with its last one.
 }
 
 // streamRequest is an attempt whose transfers the stream numbers from firstIndex on.
@@ -202,6 +205,7 @@ func (s *resultStream) findElement(now time.Time, index uint32, cached *streamRe
 }
 
 func (s *resultStream) handleMessage(message resultMessage) error {
+	s.hasMessage = true
 	for _, proven := range message.GetResults() {
 		if err := s.handleReceipts(proven); err != nil {
 			return err
@@ -213,7 +217,7 @@ func (s *resultStream) handleMessage(message resultMessage) error {
 	if len(message.GetResults())+len(message.GetRefusals()) == 0 {
 		s.lane.update(func(now time.Time) {
 			s.findElement(now, math.MaxUint32, &streamRequest{})
-			if s.isOpen = true; len(s.requests) == 0 && now.Sub(s.sentAt) >= maxExchangeSilence {
+			if s.isUsable, s.isConfirmed = true, true; len(s.requests) == 0 && now.Sub(s.sentAt) >= maxExchangeSilence {
 				s.isRetired = true
 				s.cancel()
 			}
@@ -297,8 +301,12 @@ func (s *resultStream) handleRefusal(refusal *RefusalError, indexes []uint32) {
 // handleEnd fails the attempts that are still open.
 func (s *resultStream) handleEnd(cause error) {
 	conflict, isHalted := errors.AsType[*lightclient.ConflictError](cause)
+	failure := newFailure(cause)
+	isOverload := failure.IsRefusal && failure.Code == api.RefusalCode_REFUSAL_CODE_OVERLOADED
+	failure.IsRefusal = failure.IsRefusal && !s.hasMessage // The transfers may otherwise be in the gateway's pool.
 	var abandoned []*dispatch.Transfer
 	s.lane.update(func(now time.Time) {
+		s.isConfirmed = s.isConfirmed || s.isUsable && isOverload
 		if s.isRetired = true; s.lane.client.ctx.Err() != nil {
 			return
 		}
@@ -306,7 +314,7 @@ func (s *resultStream) handleEnd(cause error) {
 			if s.gateway.streamErr.Store(&cause); isHalted {
 				abandoned = append(abandoned, s.requests[0].Abandon(now)...)
 			} else {
-				s.requests[0].HandleFailure(now, newFailure(cause))
+				s.requests[0].HandleFailure(now, failure)
 			}
 		}
 	})

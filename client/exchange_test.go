@@ -20,6 +20,7 @@ import (
 // Exchange serves each request as Submit or WatchCredits does, with the faults at its arrival.
 func (g *mockGateway) Exchange(ctx context.Context, stream *connect.BidiStream[api.ExchangeRequest, api.SubmitResponse]) error {
 	g.exchangeCount.Add(1)
+	time.Sleep(g.getFault().exchangeDelay)
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -48,6 +49,8 @@ func (g *mockGateway) Exchange(ctx context.Context, stream *connect.BidiStream[a
 			return err
 		} else if g.getFault().submitBody != nil {
 			return errors.New("the response is malformed")
+		} else if refusal := g.getFault().exchangeRefusal; refusal != nil {
+			return refusal
 		}
 		firstIndex := nextIndex
 		if nextIndex += uint32(len(request.GetTransactions()) + len(request.GetCredits())); g.getFault().isPaused {
@@ -106,5 +109,58 @@ func TestHalfDuplexProxyDelaysNoTransfer(t *testing.T) {
 			shard.setFaults(&gatewayFault{isHalfDuplex: true})
 		}
 		paySteadily(t, n, 200)
+	})
+}
+
+// submitSteadily submits transferCount same-shard transfers from firstNonce on, 10 ms apart.
+func submitSteadily(t *testing.T, n *mockNetwork, connected *client.Client, recorder *resultRecorder, firstNonce, transferCount uint64) {
+	for index := range transferCount {
+		recorder.submitTransaction(t, connected, n.signTransfer(0, firstNonce+index))
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func TestHedgedBatchesDoNotReturnToSubmit(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		connected, recorder, slow := n.newClient(client.Options{}), &resultRecorder{}, n.shards[0].gateways[0]
+		submitSteadily(t, n, connected, recorder, 1, 100)
+		submitCount := slow.submitCount.Load()
+		for round := range uint64(4) { // The others deliver a batch first, so its exchange is replaced.
+			nonce := 101 + 400*round
+			for index := range uint64(6) {
+				slow.fault.Store(&gatewayFault{censoredNonce: nonce + index, exchangeDelay: 400 * time.Millisecond})
+				submitSteadily(t, n, connected, recorder, nonce+index, 1)
+			}
+			submitSteadily(t, n, connected, recorder, nonce+6, 394)
+		}
+		require.Equal(t, map[client.Status]int{client.StatusSettled: 1700}, recorder.awaitResults(t))
+		require.Greater(t, slow.exchangeCount.Load(), int64(1))
+		require.Equal(t, submitCount, slow.submitCount.Load())
+	})
+}
+
+func TestProxyThatBecomesHalfDuplexLosesNoTransfer(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		connected, recorder := n.newClient(client.Options{}), &resultRecorder{}
+		submitSteadily(t, n, connected, recorder, 1, 100)
+		n.shards[0].setFaults(&gatewayFault{isHalfDuplex: true, exchangeRefusal: errors.New("the proxy restarts")})
+		submitSteadily(t, n, connected, recorder, 101, 100)
+		require.Equal(t, map[client.Status]int{client.StatusSettled: 200}, recorder.awaitResults(t))
+		require.Less(t, recorder.maxLatency, 10*time.Second)
+	})
+}
+
+func TestRefusalThatEndsAnExchangeLeavesItsPooledTransfersUnknown(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		connected, recorder, pooled := n.newClient(client.Options{}), &resultRecorder{}, &resultRecorder{}
+		submitSteadily(t, n, connected, recorder, 1, 100)
+		recorder.awaitResults(t)
+		n.shards[0].stallFor(time.Minute)
+		submitSteadily(t, n, connected, pooled, 101, 6)
+		refusal := api.NewRefusal(api.RefusalCode_REFUSAL_CODE_OVERLOADED, "")
+		n.shards[0].setFaults(&gatewayFault{refusal: refusal, exchangeRefusal: refusal.BuildError()})
+		submitSteadily(t, n, connected, recorder, 107, 100)
+		connected.Close()
+		require.Equal(t, map[client.Status]int{client.StatusUnknown: 6}, pooled.awaitResults(t))
 	})
 }

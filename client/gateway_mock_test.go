@@ -60,10 +60,12 @@ type gatewayFault struct {
 	archiveDelay        time.Duration
 	censoredNonce       uint64 // If not 0, a transaction with this nonce gets no result, and does not enter the pool.
 	refusesWatches      bool
-	isHalfDuplex        bool      // Responds to Exchange only after the end of its requests, as some proxies do.
-	claimsResumption    bool      // Responds to a watch at once, with status 200.
-	claimsArchive       bool      // Refuses every element of a request with skip_archive, and withholds the results of any other.
-	keyLink             *mockLink // If not nil, it carries each page of payment keys.
+	isHalfDuplex        bool          // Responds to Exchange only after the end of its requests, as some proxies do.
+	exchangeRefusal     error         // Ends an exchange at its next request.
+	exchangeDelay       time.Duration // Precedes the handling of an exchange.
+	claimsResumption    bool          // Responds to a watch at once, with status 200.
+	claimsArchive       bool          // Refuses every element of a request with skip_archive, and withholds the results of any other.
+	keyLink             *mockLink     // If not nil, it carries each page of payment keys.
 	alterKeys           func([]byte) []byte
 	alterProof          func(*api.ProvenReceipts)
 	selectEntries       func([]receiptLocation) []receiptLocation
@@ -83,6 +85,7 @@ type mockGateway struct {
 	watchCount       atomic.Int64
 	streamCount      atomic.Int64 // Each request of an exchange counts as one.
 	exchangeCount    atomic.Int64
+	submitCount      atomic.Int64
 	streamTimes      []time.Time  // The lock of shard guards it.
 	elementCount     atomic.Int64 // In all requests for result streams.
 	list             atomic.Pointer[protocol.GatewayList]
@@ -205,6 +208,7 @@ func (g *mockGateway) proveElements(height uint64, elements map[uint64][]uint32)
 }
 
 func (g *mockGateway) Submit(ctx context.Context, request *api.SubmitRequest, stream *connect.ServerStream[api.SubmitResponse]) error {
+	g.submitCount.Add(1)
 	return g.serveSubmission(ctx, request, stream.Send)
 }
 
