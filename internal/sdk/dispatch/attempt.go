@@ -44,8 +44,8 @@ type Attempt struct {
 func (l *Lane) startAttempt(now time.Time, selected *route, batch []*Transfer) *Attempt {
 	isDeferred := !l.deferredAt.IsZero()
 	a := &Attempt{
-		Gateway: selected.Gateway, Transfers: batch, IsDeferred: isDeferred, KeepsDatagrams: now.Sub(selected.deferredAt) < deferralLifetime,
-		ReadsArchive: l.parent != nil, lane: l, route: selected,
+		Gateway: selected.Gateway, Transfers: batch, IsDeferred: isDeferred,
+		KeepsDatagrams: now.Sub(selected.deferredAt) < deferralLifetime, ReadsArchive: l.parent != nil, lane: l, route: selected,
 		isAnswered: make([]bool, len(batch)), unansweredCount: len(batch), jitter: 1 + l.random.Float64()/4,
 		startedAt: now, closesAt: now.Add(maxLifetime), overloadCount: l.overloadCount, followsSilence: l.timeoutCount > 0,
 	}
