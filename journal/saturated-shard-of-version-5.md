@@ -54,3 +54,5 @@ neither was measured. Execution takes about 3.2 µs, and [has not become faster]
 | 25 validators that are offered 100,000/s | A p99 of 466 ms. All transfers settled, and no promise was violated. | |
 
 CometBFT had a p99 of 319 ms at 14,000/s in one run on that machine, and was not tried at a higher rate. So the ratio is at most 7.1, and the goal is 12.
+
+**With AVX-512 the factor is 1.26.** Four validators were offered 260,000/s for 5 s, on 16 cores of a busy Zen 5 machine. 6b12ebce settled 227,191, 220,945 and 224,522/s at 4.0 to 4.1 µs, and fc9d777 178,044, 185,054 and 178,334/s at 5.1 to 5.3 µs.
