@@ -9,7 +9,7 @@ import (
 
 func TestResolutionReplacesTheCurrencyOfTheGenesis(t *testing.T) {
 	user := newTerminal(t)
-	user.startDevnet("--shards", "1", "--gateways", "1", "--epoch-duration", "2s", "--currency", "EUR", "--currency-decimals", "2")
+	user.startReadyDevnet("--shards", "1", "--gateways", "1", "--epoch-duration", "2s", "--currency", "EUR", "--currency-decimals", "2")
 	listArguments := func(path string, flags ...string) []string {
 		return append([]string{"union", "propose", path, "--genesis", "net/genesis.json", "--shard", "0", "--nonce", "1"}, flags...)
 	}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -127,8 +128,9 @@ func (s *terminal) waitUntil(description string, isDone func() bool) {
 }
 
 type devnetNode struct {
-	Name string
-	PID  int
+	Name     string
+	PID      int
+	AdminURL string `json:"admin_url"`
 }
 
 type runningDevnet struct {
@@ -142,6 +144,19 @@ func (s *terminal) startDevnet(arguments ...string) *runningDevnet {
 	network := &runningDevnet{}
 	network.command = s.startCommand(network, append([]string{"devnet", "--dir", "net"}, arguments...)...)
 	s.environment = []string{"NALORA_NETWORK=" + network.Network, "NALORA_WALLET=" + network.Wallet}
+	return network
+}
+
+// startReadyDevnet is startDevnet, and waits until every node is ready. A devnet waits only for its gateways, and so for a quorum:
+// another validator may not listen yet, and cannot finish its recovery once two others are stopped.
+func (s *terminal) startReadyDevnet(arguments ...string) *runningDevnet {
+	network := s.startDevnet(arguments...)
+	for _, node := range network.Nodes {
+		s.waitUntil(node.Name+" is ready", func() bool {
+			response, err := http.Get(node.AdminURL + "/readyz")
+			return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+		})
+	}
 	return network
 }
 

@@ -40,7 +40,7 @@ func TestPausedMembersAreNamedAndPermitNoOtherPause(t *testing.T) {
 
 func TestStatusIsNotCertifyingWithoutAVotingQuorum(t *testing.T) {
 	user := newTerminal(t)
-	network := user.startDevnet("--shards", "1", "--gateways", "1")
+	network := user.startReadyDevnet("--shards", "1", "--gateways", "1")
 	validators := []string{"validator-0-0", "validator-0-1", "validator-0-2", "validator-0-3"}
 	defer user.signalNodes(network, syscall.SIGCONT, validators...) // A cleanup function would race with the devnet's shutdown.
 	requireFailureAtVotingShare := func(votingShare string) {
@@ -70,7 +70,7 @@ func TestStatusIsNotCertifyingWithoutAVotingQuorum(t *testing.T) {
 func TestMemberWithoutItsKeyMayRestart(t *testing.T) {
 	const configPath = "net/validator-0-3/config.toml"
 	user := newTerminal(t)
-	network := user.startDevnet("--shards", "1", "--gateways", "1")
+	network := user.startReadyDevnet("--shards", "1", "--gateways", "1")
 	user.signalNodes(network, syscall.SIGKILL, "validator-0-3")
 	require.NoError(t, os.Remove(user.joinPath("net", "validator-0-3", "signer", "consensus.key")))
 	user.waitUntil("the process has exited", func() bool {

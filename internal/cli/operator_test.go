@@ -163,7 +163,7 @@ func TestValidatorLifecycle(t *testing.T) {
 func TestValidatorMovesToNewNodeAndIsRestored(t *testing.T) {
 	const oldConfig, newConfig, ownerWallet = "net/validator-0-0/config.toml", "joiner/config.toml", "net/validator-0-0/owner.key"
 	user := newTerminal(t)
-	user.startDevnet("--shards", "1", "--gateways", "1", "--epoch-duration", "2s")
+	user.startReadyDevnet("--shards", "1", "--gateways", "1", "--epoch-duration", "2s")
 	user.initializeJoiner(user.runJSON("wallet", "address", "--wallet", ownerWallet)["address"].(string))
 	require.NoError(t, os.CopyFS(user.joinPath("backup"), os.DirFS(user.joinPath("joiner", "signer", "votes.log"))))
 	process := user.startCommand(nil, "node", "--config", newConfig)

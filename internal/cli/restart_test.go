@@ -17,7 +17,7 @@ import (
 
 func TestRestartCeremonyEndsTheStallOfAMistakenRestoredFlag(t *testing.T) {
 	user := newTerminal(t)
-	network := user.startDevnet("--shards", "2", "--gateways", "1")
+	network := user.startReadyDevnet("--shards", "2", "--gateways", "1")
 	payee := user.createWallet("payee.key", "1")
 	user.runCommand("wallet", "send", payee, "7")
 	const configPath = "net/validator-0-0/config.toml"
