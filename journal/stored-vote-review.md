@@ -9,13 +9,18 @@ The result of a notarized view was stored without proof, on the argument that on
 - keep a member from starting again, with a header of another shard, which `chain.Open` takes for a wrong directory;
 - crash a member at the next query of another shard, with a slice of a shard that does not exist. By reading, a forged slice also masked the real ones in the responses on which a restart ceremony relies.
 
-`TestMemberStoresNoResultThatNoCertificateNames` showed the failed start and the crash. No Byzantine behavior of the simulator forges a result, so no seed could.
+`TestMemberStoresNoResultThatNoCertificateNames` showed the failed start and the crash. No Byzantine behavior of the simulator forges a result, so no seed could. With the fix, 1,501 new seeds passed.
 
 | Option | Verdict |
 | --- | --- |
 | Harden both readers | Rejected. A real stored block must count in those responses, and after a restart nothing tells it from a forged one. |
 | Verify each view's certificate | Rejected. It undoes the saving of a run. |
 | Prove the newest result by its certificate, and the others by parent hashes | Chosen (7c9f013e). A run needs no further signature check, or one while the leader's messages trail certificates from other members. |
+
+## A faulty leader's proposal cost the next terms
+
+A slow member left a proposal alone while that of its parent was queued, also in a new term. A leader could leave it one whose batches never arrive. In
+`TestProposalThatASlowMemberCannotObtainDoesNotDelayTheNextTerm` that cost three further terms. A term's first proposal no longer waits.
 
 ## Two causes of waiting clients
 
