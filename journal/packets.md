@@ -18,3 +18,6 @@ The figures are TCP segments per second, sent plus received, from `ss`. They are
 
 **Tried: no heartbeats from leaders that do not lead.** Members polled them only once the proposer had been silent for 250 ms. That saves about 90 packets a second, which would give about 51%, and passed 1,000 seeds.
 But members then learn late that such a leader is offline, which broke three tests: of duplicate processes, of the closing certificate's wait, and of the choice of a block's source. It was not kept; its code is commit 5045669.
+
+**Tried: one of two members' pings in the other's pong.** Three messages replace four, an estimated 24 packets a second. It changes the simulator's traces, and a test of restart orders then drew a signer for which its premise fails. Its code is commit 9cb31cb.
+Without it, one run of c4240a5 had 316 packets a second for the median member, and 4,966 for the leader.

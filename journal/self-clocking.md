@@ -27,7 +27,7 @@ The block intervals, their adaptation to the write latency, the pacing extension
 
 - **An inline batch reaches no other member,** so a leader could censor it without a timeout. Its gateway therefore broadcasts it after 190 ms, and members count its wait from when it first left. The liveness bound is unchanged.
 - **An idle shard makes one block a second,** since a leader proposes only work. A slow machine makes fewer and larger blocks, so tests on two cores need no timer.
-- **A faulty leader can now propose empty blocks as fast as a quorum votes.** That costs disk space and fixed CPU time, and no latency.
+- **A faulty leader can now propose empty blocks as fast as a quorum votes.** That costs disk space and fixed CPU time, and no latency. An [allowance](slow-members.md#empty-blocks-complaints-and-echoes) now bounds it.
 - A member judges the block time by when it last held the newest block. It used to read its own tip, so one that trailed by 2 s complained about honest leaders.
 
 ## Result

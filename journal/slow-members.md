@@ -1,7 +1,7 @@
 # Slow members
 
 **Problem.** Nothing bounds a member's lag while the quorum does not need it. When a failure makes it necessary, the shard waits for its whole catch-up: 6.8 s on the [fleet](fleet-of-version-4.md).
-The failed terms are only a symptom. **This is still open.** Replay without signature checks and the condition `slow_members` are built, and the vote that would bound the gap is not.
+The failed terms are only a symptom. The [third attempt](#the-design-that-is-built) is the default. It bounds the gap on one machine, and **misses the rate at 8% of a core with credits, and the gap on separate machines.**
 
 ## Options
 
@@ -21,7 +21,7 @@ The last option lets a certificate mean fewer durable copies, so it was rejected
 
 In a second attempt, the leader sends a trailing member the votes of over half of the stake, the header, and the list of skipped entries. The member builds the block from its batches, signs once that and its ancestors are durable,
 and executes later in an eighth of its time. An exhaustive model with power losses and an epoch change finds no invalid certificate, and needs each of those rules. Over 7,000 seeds passed, with slow members in up to a quarter of them.
-Its code is commit eafb345, which the history contains and the tree does not.
+Its code is commit eafb345.
 
 **It misses the targets** of 2 s and 17,100/s. Three networks of 25 ran at once on 32 cores and one disk, without credits or an epoch change. Rates are for the 12 s after the fault.
 
@@ -40,3 +40,45 @@ What else 25 validators add was not separated. Traces of the small networks show
 - A member that learns a later finalization from a peer drops the proposals before it, and downloads their blocks again.
 - It learns the next committee only by executing the closing block, so an epoch change still waits for its catch-up.
 - A faulty leader can make half of the stake store. Those members then verified and listed no batch, so it could censor a gateway. The fix makes them verify the batches of an unserved gateway, which a backlog also triggers.
+
+## The design that is built
+
+[Consensus](../docs/internals/consensus.md#slow-members) has its rules. The budget is 80 ms of CPU time a second. A healthy member takes 6.8 µs per transfer on Zen 5, which is 130 ms. Receiving, decoding and writing twice are
+an estimated 2 µs, or 40 ms, and a certificate's check 0.4 ms or more, so three checks per block do not fit at 50 blocks a second. The fault runs a process for 1 ms in every 12.5, so each serial wait costs 12.5 ms.
+
+These are single runs of one shard without credits, on a busy Zen 5 machine. Each row adds to the previous one.
+
+| Change | Trailing: gap, s; share of the rate | Slow from the failure on |
+| --- | --- | --- |
+| The second attempt, restored | 5.7; not computed | |
+| Results for past views, runs with two certificate checks, the stored tip as the engine's tip | 3.5; 75% | 1.8; 31% |
+| A member that receives a late majority stops executing | 1.0; 96% | 2.0; 66% |
+| Executions on the loop earn a pause of seven times their duration | | 2.6; 74% |
+| Execution off the loop with a low priority, instead of the pauses | 1.0; 89% | 1.4; 56% |
+| The member's own measurements decide, instead of a late majority | | 1.0; 95% |
+
+- **Wrong guess: that a needed member falls behind.** The quorum waits for it, so it never trails and never asked for help. It has to time itself.
+- **Wrong guess: that pacing is enough.** One block holds the loop for 200 to 550 ms at any share, and the term times out. The job off the loop also deleted the pauses.
+- **Wrong guess: that the steady state is the hard part.** After one failed term the member drowned in its own repairs: it fetched listed batches and blocks that waited in its sockets, and led its own terms. It now does none of that.
+- The first version stored results that no certificate named, which a faulty leader could have used to break a restart.
+- Building the body from raw bytes was not tried. A transaction's ID needs its unpacked encoding, so it would save little of the 0.7 µs of decoding.
+
+### Result
+
+Commit c4240a5 on 32 otherwise idle Zen 3 cores with one disk, **one run each**, not ten. Each had two epoch changes, one of them near the fault. The rate is that of the 12 s after the fault, and includes the stall's backlog. Every slow member had caught up at the end.
+
+| Case: gap in s; share of the offered rate | 8%, two shards with credits | 8%, one shard | 16%, two shards with credits |
+| --- | --- | --- | --- |
+| `slow-needed-member` | 0.5; 94% | 0.3; 98% | 0.2; 99% |
+| `slow-onset` | 0.9; **78%** | 0.8; 95% | 0.4; 100% |
+| `slow-several` | 1.1; **88%** | 0.6; 99% | 0.5; 99% |
+| `slow-after-stall` | 1.1; **61%** | 0.6; 131% | 0.7; 132% |
+
+Two of the first column's runs violated `LIVENESS`, with the backlog's waits. Three more runs were reported as failed with every promise held, which was not examined. On a machine with a load of 50 to 200 the gaps reached 3.1 s, at 36 to 98%.
+With one Zen 3 machine per validator (92b9e00, one run each) the gaps were 8.0, 1.8, 1.5 and 4.1 s. A healthy validator there took 0.23 cores in an earlier run, and a packet costs much more, so storing probably does not fit 8%.
+
+## Empty blocks, complaints and echoes
+
+- A term has an [allowance of blocks without effect](../docs/internals/timing.md#complaints). Counting empty proposals would not do, since a leader can carry a batch that is wholly skipped. A gateway can send those too, so an honest leader slows down first.
+- **The complaint against a leader that waits for a slow link stays.** The members that do not complain hold under a third. They may be an honest leader and a slow signer beside faulty complainers, or be faulty themselves, and no message tells those apart.
+- With 25 equal stakes at 50 ms and eight censoring leaders, a needed echo raised the wait from 2.0–2.2 s to 2.4–2.6 s in six seeds. The formula leaves 125 ms, so leaders that also use all their time could exceed 3 s. No run has.

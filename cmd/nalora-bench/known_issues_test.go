@@ -39,7 +39,7 @@ func TestLongKnownIssueCombinedFaults(t *testing.T) {
 }
 
 func TestLongKnownIssueNeededSlowMember(t *testing.T) {
-	expectViolation(t, runScenarioFile(t, "slow-needed-member"), "LIVENESS")
+	expectViolation(t, runScenarioFile(t, "slow-after-stall"), "LIVENESS")
 }
 
 // runScenarioFile returns the report of a file in scenarios/, also if the run violates a promise.
