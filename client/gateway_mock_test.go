@@ -34,6 +34,7 @@ type gatewayFault struct {
 	resultRefusal       *api.Refusal          // Is a refusal that leaves the reads intact.
 	laggingView         *protocol.AccountView // The response to GetAccount.
 	laggingTariff       []byte                // The response to GetTariff.
+	omitsTariff         bool                  // GetAccount ignores WithTariff.
 	submitBody          []byte                // Is the whole body of each response to Submit.
 	resultDelay         time.Duration         // Precedes each message with results.
 	entryDelay          time.Duration         // Precedes each page, which then has one entry.
@@ -332,7 +333,7 @@ func (g *mockGateway) GetAccount(ctx context.Context, request *api.GetAccountReq
 		return nil, err
 	}
 	response := &api.GetAccountResponse{AccountView: codec.Encode(cmp.Or(g.getFault().laggingView, view))}
-	if request.GetWithTariff() {
+	if request.GetWithTariff() && !g.getFault().omitsTariff {
 		tariff, _ := g.GetTariff(ctx, nil)
 		response.TariffProof = tariff.GetTariffProof()
 	}

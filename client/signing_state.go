@@ -68,25 +68,40 @@ func (a *Account) readSigningState(ctx context.Context) error {
 		if opened.GetRoundTripTime() > 0 { // The payment then avoids a slow gateway. A browser cannot tell that from a slow link.
 			opened.resultLatency.Store(int64(time.Since(sentAt)))
 		}
-		view, viewErr := decodeResponse[protocol.AccountView](response.GetAccountView(), err)
-		proof, proofErr := decodeResponse[protocol.TariffProof](response.GetTariffProof(), err)
-		if err := cmp.Or(viewErr, proofErr); err != nil {
+		view, err := decodeResponse[protocol.AccountView](response.GetAccountView(), err)
+		if err != nil {
 			return false, err
-		} else if view.Header.Header != proof.Header.Header {
-			return false, fmt.Errorf("%w: the account and the tariff have different headers", protocol.ErrInvalidProof)
 		}
-		account, err := view.Account.Verify(&proof.Header.Header, address)
+		account, err := view.Account.Verify(&view.Header.Header, address)
 		if err == nil {
-			_, err = c.acceptTariff(ctx, source, proof) // It verifies the header.
+			err = c.acceptHeaderWithTariff(ctx, source, &view.Header, response.GetTariffProof())
 		}
 		if account = cmp.Or(account, &protocol.Account{Address: address}); err == nil {
 			err = token.CheckKey(account)
 		}
 		if err == nil {
-			a.keys.recordCount(account.PaymentKeys.Count, proof.Header.Header.Time.Time())
+			a.keys.recordCount(account.PaymentKeys.Count, view.Header.Header.Time.Time())
 		}
 		return true, err
 	})
+	return err
+}
+
+// acceptHeaderWithTariff verifies header, and accepts the tariff under it. encodedProof is empty if header is of protocol version 1,
+// or if the release of source ignores WithTariff. The payment then reads the tariff separately.
+func (c *Client) acceptHeaderWithTariff(
+	ctx context.Context, source *lightclient.Gateway, header *protocol.CertifiedHeader, encodedProof []byte,
+) error {
+	if len(encodedProof) == 0 {
+		return c.verifier.VerifyHeader(ctx, source, header)
+	}
+	var proof protocol.TariffProof
+	if err := codec.Decode(encodedProof, &proof); err != nil {
+		return err
+	} else if proof.Header.Header != header.Header {
+		return fmt.Errorf("%w: the account and the tariff have different headers", protocol.ErrInvalidProof)
+	}
+	_, err := c.acceptTariff(ctx, source, &proof)
 	return err
 }
 

@@ -278,6 +278,14 @@ func TestFirstContactNeedsOneConnectionAndOneRead(t *testing.T) {
 	})
 }
 
+func TestFirstPaymentReadsTheTariffThatAnAccountResponseOmits(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{Fee: 2}, func(t *testing.T, n *mockNetwork) {
+		n.shards[0].setFaults(&gatewayFault{omitsTariff: true})
+		result, _ := n.newPhone().settlePayment(0)
+		require.EqualValues(t, 2, result.Receipt.Fee)
+	})
+}
+
 func TestSecondHostOfABusyAccountPaysWithoutItsKeys(t *testing.T) {
 	runOnNetwork(t, ledgertest.Options{RecentKeys: fewRecentKeys}, func(t *testing.T, n *mockNetwork) {
 		const busyKeyCount = 1 << 14
