@@ -2,7 +2,6 @@ package cli_test
 
 import (
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 
@@ -14,8 +13,7 @@ func TestBatchesOfEarlierVersionsAreNeverPaidAgain(t *testing.T) {
 	t.Parallel()
 	const paidAmount = "8760"
 	user := newTerminal(t)
-	output, err := exec.CommandContext(t.Context(), "tar", "-xzf", "testdata/payouts.tar.gz", "-C", user.directory).CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	user.extractSampleNetwork("testdata/payouts.tar.gz")
 	user.startDevnet()
 	require.Equal(t, paidAmount, user.readBalance("payee/wallet.key"))
 	require.EqualValues(t, 8, user.runJSON("wallet", "upgrade", "--wallet", "late-firm/wallet.key")["payout_rows"])

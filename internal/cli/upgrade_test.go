@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,11 +15,21 @@ import (
 
 var version1Program = flag.String("version1-program", "", "the nalora program of commit 1753165; see scripts/check-upgrade")
 
+// extractSampleNetwork extracts archivePath, and locks it until the test ends. Two running copies of a network have the same keys and
+// stored peer addresses, so they connect, detect a fork and halt. The other copy can be in another test process.
+func (s *terminal) extractSampleNetwork(archivePath string) {
+	archive, err := os.Open(archivePath)
+	require.NoError(s.t, err)
+	s.t.Cleanup(func() { _ = archive.Close() })
+	require.NoError(s.t, syscall.Flock(int(archive.Fd()), syscall.LOCK_EX))
+	output, err := exec.CommandContext(s.t.Context(), "tar", "-xzf", archivePath, "-C", s.directory).CombinedOutput()
+	require.NoError(s.t, err, "%s", output)
+}
+
 // upgradeSampleNetwork starts this build on the files that testdata/write-version1 describes, as the firm.
 func upgradeSampleNetwork(t *testing.T) *terminal {
 	user := newTerminal(t)
-	output, err := exec.CommandContext(t.Context(), "tar", "-xzf", "testdata/version1.tar.gz", "-C", user.directory).CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	user.extractSampleNetwork("testdata/version1.tar.gz")
 	network := user.startDevnet()
 	user.environment = []string{"NALORA_NETWORK=" + network.Network, "NALORA_WALLET=" + user.joinPath("firm", "wallet.key")}
 	return user
