@@ -55,3 +55,7 @@ eee1e63 ran on other Zen 4 machines, with four load machines, once per row. The 
 
 **The larger blocks gained on one machine, and lost here.** Under overload the shard removed an honest leader about 25 times in 35 s, often at its first block, and its members were 39% idle. Credits waited so long that 50 final balances lacked one
 that was due, which the check counts against `EXACTLY-ONCE`. The run ended before the backlog had drained, so it does not show whether they arrived.
+
+## The third series
+
+Question, written before the run: do the corrected block limit and the cheaper slow member end those two failures?
