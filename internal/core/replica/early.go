@@ -75,8 +75,17 @@ func (e *earlyExecutor) recordDuration(now time.Time) {
 	}
 }
 
+// usesEarlyProposals is false on one core, where signature checks already fill the idle time. There they lowered the saturated rate of 25
+// separate machines, and once collapsed it: journal/one-shard-on-separate-machines.md.
+func (a *application) usesEarlyProposals() bool {
+	return a.config.ComputeWorkers > 1 || a.config.MinEarlyTransactions > 0
+}
+
 // advanceEarlyProposal runs at the end of each Tick.
 func (a *application) advanceEarlyProposal(now time.Time, status *consensus.Status) (tickAt time.Time) {
+	if !a.usesEarlyProposals() {
+		return time.Time{}
+	}
 	a.discardStaleExecution(now)
 	early, head := &a.early, a.chain.State().Head()
 	if status.VotedHash != head.Hash || head.Header.IsClosing() || consensus.IsFirstView(status.View) || status.IsShortOfCPU {
