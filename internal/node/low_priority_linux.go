@@ -2,8 +2,8 @@ package node
 
 import "golang.org/x/sys/unix"
 
-// lowPriorityNiceness leaves a thread a tenth of a core beside a busy one.
-const lowPriorityNiceness = 10
+// lowPriorityNiceness leaves a thread a sixteenth of a core beside a busy one.
+const lowPriorityNiceness = 12
 
 func lowerThreadPriority() {
 	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), lowPriorityNiceness) // It fails if the priority is already lower.

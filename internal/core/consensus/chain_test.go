@@ -168,7 +168,7 @@ func (h *testChain) ExecuteProposal(now time.Time, _ peer.ID, parentHash protoco
 	execution := Execution{Header: header, Workload: Workload{VerificationTime: c.blockCost}}
 	execution.FillShare, execution.EncodeDetails = c.fillShare, func() []byte { return nil }
 	if holdsWork(header) {
-		execution.ExecutedShare = 1
+		execution.ExecutedShare, execution.HasEffect = 1, c.hasWork && !c.skipsAllWork
 	}
 	return execution, nil
 }

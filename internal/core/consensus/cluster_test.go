@@ -36,6 +36,7 @@ type testCluster struct {
 	// getDelay returns the delay of a message, or a negative value to drop it.
 	getDelay         func(from, to *testNode, message *Message) time.Duration
 	hasWork          bool
+	skipsAllWork     bool
 	storesProposals  bool // Otherwise every member must execute, as one whose batches differ from the leader's.
 	hasSilentWitness bool
 	hasOverdueNotice bool

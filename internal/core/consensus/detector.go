@@ -61,10 +61,19 @@ func (d *failureDetector) getSilenceStart(id peer.ID) time.Time {
 // getSilenceDeadline returns the time from which the member at memberIndex counts as failed.
 func (e *Engine) getSilenceDeadline(memberIndex int) time.Time {
 	heartbeatInterval := pingInterval
-	if e.epoch.isLeader(memberIndex) {
+	if e.sendsHeartbeats(memberIndex) {
 		heartbeatInterval = leaderHeartbeatInterval
 	}
 	return e.detector.getSilenceStart(e.epoch.members[memberIndex].id).Add(e.timing.getSilenceTimeout(heartbeatInterval))
+}
+
+// sendsHeartbeats reports whether the member at memberIndex is a leader, and has not given that up for lack of CPU time.
+func (e *Engine) sendsHeartbeats(memberIndex int) bool {
+	if !e.epoch.isLeader(memberIndex) {
+		return false
+	}
+	status := e.getMemberStatus(memberIndex)
+	return status.CanPropose || !status.IsShortOfCPU
 }
 
 // isOnline is the one test of whether the member at memberIndex is running and connected. An ignored member is not.
@@ -84,7 +93,7 @@ func (e *Engine) sendHeartbeat(now time.Time) {
 		e.nextPingAt = now.Add(pingInterval)
 		e.broadcastMessage(now, &Message{PingTime: e.getPingTime(now)})
 	}
-	if epoch.isLeader(epoch.selfIndex) && e.pollDeadline(now, epoch.broadcastAt.Add(leaderHeartbeatInterval)) {
+	if e.sendsHeartbeats(epoch.selfIndex) && e.pollDeadline(now, epoch.broadcastAt.Add(leaderHeartbeatInterval)) {
 		e.broadcastMessage(now, &Message{})
 	}
 }
@@ -122,19 +131,25 @@ func (e *Engine) updateRoundTrip(now time.Time) {
 	if self := links[e.config.Self]; self != nil {
 		self.roundTrip = e.log.getRecentLatency()
 	}
-	var online []*memberState
+	type sample struct {
+		roundTrip time.Duration
+		stake     uint64
+	}
+	var online []sample
 	for index := range epoch.members {
-		if e.isOnline(now, index) {
-			online = append(online, &epoch.members[index])
+		if member := &epoch.members[index]; e.isOnline(now, index) {
+			roundTrip := links[member.id].roundTrip
+			if e.getMemberStatus(index).IsShortOfCPU { // Its pongs do not show the time that it needs for a block.
+				roundTrip = max(roundTrip, computeAffordableRoundTrip(epoch.maxTermCount))
+			}
+			online = append(online, sample{roundTrip, member.stake})
 		}
 	}
-	slices.SortFunc(online, func(first, second *memberState) int {
-		return cmp.Compare(links[first.id].roundTrip, links[second.id].roundTrip)
-	})
+	slices.SortFunc(online, func(first, second sample) int { return cmp.Compare(first.roundTrip, second.roundTrip) })
 	var stake uint64
 	for _, member := range online {
 		if stake += member.stake; protocol.IsQuorum(stake, epoch.totalStake) {
-			e.timing.roundTrip = links[member.id].roundTrip
+			e.timing.roundTrip = member.roundTrip
 			return
 		}
 	}

@@ -42,10 +42,8 @@ func (e *Engine) handleHeldRun(now time.Time) {
 
 func (e *Engine) handleRun(now time.Time, run *heldRun) error {
 	for _, message := range slices.Backward(run.messages) {
-		for _, certificate := range message.Certificates {
-			if err := e.verifyAndAddCertificate(now, certificate, run.leader); err != nil {
-				return err
-			}
+		if err := e.verifyAndAddCertificates(now, message.Certificates, run.leader); err != nil {
+			return err
 		}
 	}
 	for _, message := range run.messages {

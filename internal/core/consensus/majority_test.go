@@ -165,3 +165,17 @@ func TestOnlyTheLeaderMaySendAResult(t *testing.T) {
 	require.ErrorIs(t, sendResult(c.nodes[5], leader.engine.epoch.view), ErrInvalidMessage)
 	require.ErrorIs(t, sendResult(leader, 0), ErrInvalidMessage)
 }
+
+func TestNeededSlowMemberRaisesTheRoundTripOnlyWithinTheBudget(t *testing.T) {
+	c, _ := startSlowCluster(t, func(*Result) {})
+	c.RunFor(2 * time.Second)
+	engine := c.getLeader().engine
+	require.Equal(t, computeAffordableRoundTrip(engine.epoch.maxTermCount), engine.timing.roundTrip)
+	for leaderCount := 1; leaderCount <= promisedLeaderCount; leaderCount++ {
+		raised := timing{roundTrip: computeAffordableRoundTrip(leaderCount)}
+		require.GreaterOrEqual(t, raised.getUnusedBudget(leaderCount), BaseGracePeriod)
+	}
+
+	c, _ = startUnneededSlowCluster(t)
+	require.Less(t, c.getLeader().engine.timing.roundTrip, ordinaryRoundTrip)
+}

@@ -1,6 +1,10 @@
 package consensus
 
-import "time"
+import (
+	"time"
+
+	"github.com/nalora/nalora/internal/core/peer"
+)
 
 // A member decides by its own measurements whether it is short of CPU time, so no leader can make it drop its background work.
 
@@ -16,16 +20,37 @@ type overrunState struct {
 	count          int // Of executions.
 	at             time.Time
 	remainingViews int
+	isMeasured     bool // False if the process has only been paused, which says nothing about its speed.
 }
 
-// ReportOverrun tells the engine that a signature check has taken too long, or that the process has been paused and has a backlog.
+// ReportOverrun tells the engine that a signature check has taken too long.
 func (e *Engine) ReportOverrun(now time.Time) {
+	e.recordBacklog(now)
+	e.overrun.isMeasured = true
+}
+
+// recordBacklog also runs after a long pause, when the process's input holds what it lacks.
+func (e *Engine) recordBacklog(now time.Time) {
+	if !e.isShortOfCPU() {
+		e.overrun.isMeasured = false
+	}
 	e.overrun.at, e.overrun.remainingViews = now, overrunViewCount
+}
+
+// isKnownToBeSlow is what this validator tells the others.
+func (e *Engine) isKnownToBeSlow() bool {
+	return e.epoch.isExecutionLagging || (e.overrun.isMeasured && e.isShortOfCPU())
 }
 
 // isShortOfCPU reports whether this validator cannot verify and execute in time.
 func (e *Engine) isShortOfCPU() bool {
 	return e.epoch.isExecutionLagging || e.overrun.remainingViews > 0 || e.tickedAt.Sub(e.overrun.at) < paceWindow
+}
+
+// IsMemberShortOfCPU reports whether the member with id says so of itself.
+func (e *Engine) IsMemberShortOfCPU(id peer.ID) bool {
+	index, isMember := e.epoch.memberIndexes[id]
+	return isMember && e.epoch.members[index].status.IsShortOfCPU
 }
 
 // isTooSlowToLead is stricter than isShortOfCPU, because one slow block must not end a term.

@@ -3,8 +3,6 @@ package mempool
 import (
 	"slices"
 	"time"
-
-	"github.com/nalora/nalora/internal/core/peer"
 )
 
 // storingPauseFactor lengthens the wait before a check by a multiple of the last one's duration. A fast machine thus lists a batch as
@@ -20,12 +18,6 @@ func (p *Pool) TakeOverrun(now time.Time) (hasOverrun bool) {
 		p.verifier.overrunAt = time.Time{}
 	}
 	return hasOverrun
-}
-
-// SkipsWaitingList reports whether a validator that is short of CPU time ignores the next list of member. Under a backlog the lists are
-// half as large as the batches, so it applies only as many as keep each from expiring.
-func (p *Pool) SkipsWaitingList(now time.Time, member peer.ID) bool {
-	return now.Sub(p.listing.lists[member].receivedAt) < listLifetime/2
 }
 
 // verifyOverdue verifies the share of a block of each gateway that has long been unserved, so that BuildWaitingList lists it. The
