@@ -27,6 +27,8 @@ const (
 	withoutDurableBlock
 	withoutStoredAncestors
 	withCommitteeOfTip
+	withUnprovedCommittee // The leader's claim replaces the closing header's commitment.
+	withoutParentHash     // Any stored block of the parent's height counts as the parent.
 )
 
 type majorityModel struct {
@@ -37,6 +39,7 @@ type majorityModel struct {
 
 type storingMember struct {
 	storedHeights, durableHeights uint8 // Bit sets.
+	hasUnprovedBlock              bool  // It has stored an invalid first block from a result, without a vote.
 	executedCount                 int8
 	// accepted is the block for which the process may vote, and voted the one for which it has.
 	accepted, voted [majorityHeightCount]int8
@@ -66,14 +69,25 @@ func (m *majorityModel) isCertified(s *majorityState, height int, block int8) bo
 }
 
 func (m *majorityModel) acceptsMajority(s *majorityState, member *storingMember, height int, block int8) bool {
-	knownEpoch, threshold := getEpochOfHeight(int(member.executedCount)), totalStake/2
+	threshold, ancestorHeights, storedHeights := totalStake/2, uint8(1)<<height-1, member.storedHeights
 	if m.mutation == withQuarterAsMajority {
 		threshold = totalStake / 4
 	}
-	ancestorHeights := uint8(1)<<height - 1
-	return m.mutation != withoutMajorityVotes && m.sumVotes(s, height, block, knownEpoch) > threshold &&
+	if m.mutation == withoutParentHash && member.hasUnprovedBlock {
+		storedHeights |= 1
+	}
+	// The certified closing header commits to the next committee, so a member need not have executed that block.
+	knownEpoch := 0
+	if hasBit(validatorSet(storedHeights), closingHeight) && m.isCertified(s, closingHeight, validBlock) && height > closingHeight {
+		knownEpoch = 1
+	}
+	if m.mutation == withCommitteeOfTip {
+		knownEpoch = getEpochOfHeight(int(member.executedCount))
+	}
+	hasMajority := m.sumVotes(s, height, block, knownEpoch) > threshold || (m.mutation == withUnprovedCommittee && height > closingHeight)
+	return m.mutation != withoutMajorityVotes && hasMajority &&
 		(knownEpoch == getEpochOfHeight(height) || m.mutation == withCommitteeOfTip) &&
-		(member.storedHeights&ancestorHeights == ancestorHeights || m.mutation == withoutStoredAncestors)
+		(storedHeights&ancestorHeights == ancestorHeights || m.mutation == withoutStoredAncestors)
 }
 
 // listSteps returns what the member at index can become in one step.
@@ -86,6 +100,7 @@ func (m *majorityModel) listSteps(s *majorityState, index int) (next []storingMe
 		}
 	}
 	addStep(true, func(synced *storingMember) { synced.durableHeights = synced.storedHeights })
+	addStep(index == majorityMemberCount-1, func(deceived *storingMember) { deceived.hasUnprovedBlock = true })
 	addStep(true, func(restarted *storingMember) { // A power loss.
 		*restarted = storingMember{storedHeights: member.durableHeights, durableHeights: member.durableHeights, voted: member.voted}
 	})
@@ -126,7 +141,7 @@ func (m *majorityModel) findViolation(s *majorityState) string {
 	return ""
 }
 
-// searchExhaustively returns the first violation, and whether a member that trails can sign in the second epoch.
+// searchExhaustively returns the first violation, and whether a member that has executed nothing can sign in the second epoch.
 func (m *majorityModel) searchExhaustively() (violation string, hasTrailingSigner bool) {
 	visited, queue := map[majorityState]bool{{}: true}, []majorityState{{}}
 	for ; len(queue) > 0; queue = queue[1:] {
@@ -139,7 +154,7 @@ func (m *majorityModel) searchExhaustively() (violation string, hasTrailingSigne
 				continue
 			}
 			const last = majorityHeightCount - 1
-			hasTrailingSigner = hasTrailingSigner || (member.voted[last] != 0 && member.accepted[last] != 0 && member.executedCount == last)
+			hasTrailingSigner = hasTrailingSigner || (member.voted[last] != 0 && member.accepted[last] != 0 && member.executedCount == 0)
 			for _, changed := range m.listSteps(&current, index) {
 				next := current
 				if next[index] = changed; !visited[next] {
@@ -170,6 +185,8 @@ func TestEveryRuleOfVotesAfterAMajorityIsNeeded(t *testing.T) {
 	for mutation, expected := range map[majorityMutation]string{
 		withQuarterAsMajority:  "an invalid block is certified",
 		withCommitteeOfTip:     "an invalid block is certified",
+		withUnprovedCommittee:  "an invalid block is certified",
+		withoutParentHash:      "a signer lacks a durable block",
 		withoutDurableBlock:    "a signer lacks a durable block",
 		withoutStoredAncestors: "a signer lacks a durable block",
 	} {
