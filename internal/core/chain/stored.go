@@ -10,7 +10,7 @@ import (
 )
 
 // StoreBlock is ImportCertified for a validator that is short of CPU time, and has checked the body hash of block. It implies
-// YieldExecution. The block need not be certified yet.
+// YieldExecution. Its certificate may still need that validator's vote.
 func (c *Chain) StoreBlock(now time.Time, block *protocol.Block, isUnchecked bool) error {
 	hash := protocol.HashValue(&block.Header)
 	isNew, err := c.checkImport(hash, &block.Header)

@@ -160,6 +160,27 @@ func (s *epochState) isNotarized(view uint64) bool {
 	return s.getBlockCertificate(view) != nil || (view < s.notarizedView && GetTerm(view) == GetTerm(s.notarizedView))
 }
 
+// proveResults marks the results whose header a certificate names, or is the parent of a proved one. It drops those that a certificate
+// contradicts.
+func (s *epochState) proveResults() {
+	var provedParentHash protocol.Hash
+	for _, proposal := range slices.Backward(s.proposals) {
+		certificate := s.getBlockCertificate(proposal.view)
+		switch {
+		case proposal.result == nil || proposal.isResultProved:
+		case certificate != nil:
+			if proposal.isResultProved = protocol.HashValue(&proposal.result.Header) == certificate.Vote.HeaderHash; !proposal.isResultProved {
+				proposal.result = nil
+			}
+		case provedParentHash != protocol.Hash{}:
+			proposal.isResultProved = protocol.HashValue(&proposal.result.Header) == provedParentHash
+		}
+		if proposal.result != nil && proposal.isResultProved {
+			provedParentHash = proposal.result.Header.ParentHash
+		}
+	}
+}
+
 // verifyMajority checks that over half of the stake has voted for the block of proposal.result, as a child of parentHash.
 func (e *Engine) verifyMajority(proposal *pendingProposal, parentHash protocol.Hash) error {
 	epoch, result := e.epoch, proposal.result
@@ -186,8 +207,7 @@ func (e *Engine) verifyMajority(proposal *pendingProposal, parentHash protocol.H
 	return nil
 }
 
-// storeNotarizedProposal stores the block of a proposal for which this validator will not vote. The result needs no proof, because only
-// a block that a certificate names, or its ancestor, is ever executed or extended.
+// storeNotarizedProposal stores the block of a proved result, for which this validator will not vote.
 func (e *Engine) storeNotarizedProposal(now time.Time, proposal *pendingProposal) error {
 	leader := e.epoch.members[e.epoch.getLeaderIndex(proposal.view)].id
 	err := e.config.Application.StoreProposal(now, leader, proposal.Payload, proposal.result, false)

@@ -179,3 +179,16 @@ func TestNeededSlowMemberRaisesTheRoundTripOnlyWithinTheBudget(t *testing.T) {
 	c, _ = startUnneededSlowCluster(t)
 	require.Less(t, c.getLeader().engine.timing.roundTrip, ordinaryRoundTrip)
 }
+
+func TestSlowMemberStoresNoResultThatNoCertificateProves(t *testing.T) {
+	c, slow := startUnneededSlowCluster(t)
+	c.getLeader().modifyMessage = func(message *Message) {
+		if message.Result != nil {
+			message.Result.Header.Time += 2
+		}
+	}
+	c.RunFor(2 * periodicInterval)
+	storedCount := slow.storedCount
+	c.requireBlocks(40, 3*time.Second)
+	require.Equal(t, storedCount, slow.storedCount)
+}

@@ -28,7 +28,6 @@ const (
 	withoutStoredAncestors
 	withCommitteeOfTip
 	withUnprovedCommittee // The leader's claim replaces the closing header's commitment.
-	withoutParentHash     // Any stored block of the parent's height counts as the parent.
 )
 
 type majorityModel struct {
@@ -39,7 +38,6 @@ type majorityModel struct {
 
 type storingMember struct {
 	storedHeights, durableHeights uint8 // Bit sets.
-	hasUnprovedBlock              bool  // It has stored an invalid first block from a result, without a vote.
 	executedCount                 int8
 	// accepted is the block for which the process may vote, and voted the one for which it has.
 	accepted, voted [majorityHeightCount]int8
@@ -73,9 +71,6 @@ func (m *majorityModel) acceptsMajority(s *majorityState, member *storingMember,
 	if m.mutation == withQuarterAsMajority {
 		threshold = totalStake / 4
 	}
-	if m.mutation == withoutParentHash && member.hasUnprovedBlock {
-		storedHeights |= 1
-	}
 	// The certified closing header commits to the next committee, so a member need not have executed that block.
 	knownEpoch := 0
 	if hasBit(validatorSet(storedHeights), closingHeight) && m.isCertified(s, closingHeight, validBlock) && height > closingHeight {
@@ -100,7 +95,6 @@ func (m *majorityModel) listSteps(s *majorityState, index int) (next []storingMe
 		}
 	}
 	addStep(true, func(synced *storingMember) { synced.durableHeights = synced.storedHeights })
-	addStep(index == majorityMemberCount-1, func(deceived *storingMember) { deceived.hasUnprovedBlock = true })
 	addStep(true, func(restarted *storingMember) { // A power loss.
 		*restarted = storingMember{storedHeights: member.durableHeights, durableHeights: member.durableHeights, voted: member.voted}
 	})
@@ -186,7 +180,6 @@ func TestEveryRuleOfVotesAfterAMajorityIsNeeded(t *testing.T) {
 		withQuarterAsMajority:  "an invalid block is certified",
 		withCommitteeOfTip:     "an invalid block is certified",
 		withUnprovedCommittee:  "an invalid block is certified",
-		withoutParentHash:      "a signer lacks a durable block",
 		withoutDurableBlock:    "a signer lacks a durable block",
 		withoutStoredAncestors: "a signer lacks a durable block",
 	} {
