@@ -21,6 +21,8 @@ type link struct {
 	watchedAt time.Time // Messages have been expected since then.
 	heardAt   time.Time // The arrival of the newest message, whatever its epoch, or zero.
 	roundTrip time.Duration
+	// repliedPingAt is when a pong last carried a ping, which replaces the next periodic one.
+	repliedPingAt time.Time
 	// retestTime, unless zero, is the PingTime of a ping that tests whether the round trip has really grown.
 	retestTime uint64
 	// hasWithheldNullify lasts until this validator has recovered, so that the member delays the probes of only one epoch.
@@ -90,12 +92,24 @@ func (e *Engine) sendHeartbeat(now time.Time) {
 		return
 	}
 	if e.pollDeadline(now, e.nextPingAt) {
-		e.nextPingAt = now.Add(pingInterval)
-		e.broadcastMessage(now, &Message{PingTime: e.getPingTime(now)})
+		e.sendPings(now)
 	}
 	if e.sendsHeartbeats(epoch.selfIndex) && e.pollDeadline(now, epoch.broadcastAt.Add(leaderHeartbeatInterval)) {
 		e.broadcastMessage(now, &Message{})
 	}
+}
+
+// sendPings omits the members that a pong has pinged since the last call, unless the round trip may have changed. Two members then
+// exchange three messages per pingInterval instead of four, and one TCP acknowledgement instead of two.
+func (e *Engine) sendPings(now time.Time) {
+	isPeriodic := e.nextPingAt.Sub(e.pingedAt) == pingInterval
+	payload := e.encodeMessage(&Message{PingTime: e.getPingTime(now)})
+	for _, id := range e.epoch.otherMemberIDs {
+		if !isPeriodic || !e.detector.links[id].repliedPingAt.After(e.pingedAt) {
+			e.config.Network.Send(id, peer.TopicConsensus, payload)
+		}
+	}
+	e.pingedAt, e.nextPingAt = now, now.Add(pingInterval)
 }
 
 // getPingTime returns the microseconds since this process started, counting from 1.
@@ -103,8 +117,14 @@ func (e *Engine) getPingTime(now time.Time) uint64 {
 	return uint64(now.Sub(e.startedAt).Microseconds()) + 1
 }
 
-func (e *Engine) respondToPing(to peer.ID, pingTime uint64) {
-	e.sendMessage(to, &Message{Pong: &Pong{PingTime: pingTime, WriteMicroseconds: uint64(e.log.getRecentLatency().Microseconds())}})
+// respondToPing adds a ping of its own for a member with a lower index, unless message is itself a reply.
+func (e *Engine) respondToPing(now time.Time, memberIndex int, message *Message) {
+	to := e.epoch.members[memberIndex].id
+	reply := &Message{Pong: &Pong{PingTime: message.PingTime, WriteMicroseconds: uint64(e.log.getRecentLatency().Microseconds())}}
+	if message.Pong == nil && memberIndex < e.epoch.selfIndex {
+		reply.PingTime, e.detector.links[to].repliedPingAt = e.getPingTime(now), now
+	}
+	e.sendMessage(to, reply)
 }
 
 // recordPong updates the round trip of a member. A rise counts only after a second ping has confirmed it, because a member that
