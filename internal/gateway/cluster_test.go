@@ -13,6 +13,7 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/gateway"
 	"github.com/nalora/nalora/internal/node/validator"
 	"github.com/nalora/nalora/internal/testnet/devnet"
@@ -32,6 +33,8 @@ type cluster struct {
 	gateways  []*devnet.Node // Of shard 0.
 	overrides gateway.Overrides
 	stoppers  map[*devnet.Node]func()
+	// watchesFiles starts nodes from their files, as the command line does.
+	watchesFiles bool
 }
 
 func newCluster(t *testing.T, configure func(*cluster)) *cluster {
@@ -82,6 +85,11 @@ func startClusterWithEpochs(
 
 func (c *cluster) startNodes(nodes ...*devnet.Node) {
 	for _, node := range nodes {
+		if c.watchesFiles {
+			var err error
+			node.Config, err = config.Load(node.ConfigPath())
+			require.NoError(c.t, err)
+		}
 		ctx, cancel := context.WithCancel(c.ctx)
 		var running sync.WaitGroup
 		running.Go(func() {

@@ -52,21 +52,9 @@ func (c *cluster) editConfigFiles(nodes []*devnet.Node, edit func(*config.Node))
 	}
 }
 
-// restartFromFiles starts nodes as the command line does, so that they watch their files.
-func (c *cluster) restartFromFiles(nodes ...*devnet.Node) {
-	c.stopNodes(nodes...)
-	for _, node := range nodes {
-		var err error
-		node.Config, err = config.Load(node.ConfigPath())
-		require.NoError(c.t, err)
-	}
-	c.startNodes(nodes...)
-}
-
 func TestFollowersChangeWithoutRestartAndCutOffGatewayIsNotReady(t *testing.T) {
-	c := newCluster(t, func(*cluster) {})
+	c := newCluster(t, func(c *cluster) { c.watchesFiles = true })
 	validators := c.ListNodes(devnet.RoleValidator)[:4]
-	c.restartFromFiles(validators...)
 	c.startNodes(c.gateways[0])
 	c.waitForAdmin(c.gateways[0], "/readyz", "^200")
 
