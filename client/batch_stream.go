@@ -22,7 +22,7 @@ const (
 	// An exchange opens for requests that are less than maxExchangeSilence apart, and closes after such a pause, because its
 	// heartbeats would cost the gateway more than it saves.
 	maxExchangeSilence = 2 * time.Second
-	// exchangeRetryDelay separates the exchanges that a gateway does not confirm.
+	// exchangeRetryDelay separates the exchanges that a gateway neither confirms nor refuses as overloaded.
 	exchangeRetryDelay = 10 * time.Second
 	// streamEndTimeout is the time that a gateway gets to end a complete response, which is cheaper than its cancellation.
 	streamEndTimeout = time.Second
@@ -45,13 +45,12 @@ type resultStream struct {
 	wakeUp     chan struct{} // Of an exchange's sender.
 	hasMessage bool          // The receiver owns it.
 	// The lane's mutex guards the rest.
-	requests  []streamRequest // The open ones, in order.
-	unsent    []*dispatch.Attempt
-	nextIndex uint32
-	sentAt    time.Time
-	isUsable  bool // It or its predecessor is confirmed.
-	// isConfirmed means that the gateway has sent a heartbeat, or has refused a usable exchange as overloaded.
-	isConfirmed bool
+	requests    []streamRequest // The open ones, in order.
+	unsent      []*dispatch.Attempt
+	nextIndex   uint32
+	sentAt      time.Time
+	isUsable    bool // It or its predecessor is confirmed.
+	isConfirmed bool // The gateway has sent a heartbeat.
 	isRetired   bool // It gets no further attempt, and ends with its last one.
 }
 
@@ -306,7 +305,9 @@ func (s *resultStream) handleEnd(cause error) {
 	failure.IsRefusal = failure.IsRefusal && !s.hasMessage // The transfers may otherwise be in the gateway's pool.
 	var abandoned []*dispatch.Transfer
 	s.lane.update(func(now time.Time) {
-		s.isConfirmed = s.isConfirmed || s.isUsable && isOverload
+		if link := s.lane.links[s.gateway]; isOverload && link.exchange == s { // That says nothing about a proxy.
+			link.retryAt = now.Add(max(failure.RetryAfter, busyRetryDelay))
+		}
 		if s.isRetired = true; s.lane.client.ctx.Err() != nil {
 			return
 		}

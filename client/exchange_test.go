@@ -20,7 +20,9 @@ import (
 // Exchange serves each request as Submit or WatchCredits does, with the faults at its arrival.
 func (g *mockGateway) Exchange(ctx context.Context, stream *connect.BidiStream[api.ExchangeRequest, api.SubmitResponse]) error {
 	g.exchangeCount.Add(1)
-	time.Sleep(g.getFault().exchangeDelay)
+	if time.Sleep(g.getFault().exchangeDelay); g.getFault().refusesExchanges {
+		return api.NewRefusal(api.RefusalCode_REFUSAL_CODE_OVERLOADED, "").BuildError()
+	}
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -136,6 +138,21 @@ func TestHedgedBatchesDoNotReturnToSubmit(t *testing.T) {
 		require.Equal(t, map[client.Status]int{client.StatusSettled: 1700}, recorder.awaitResults(t))
 		require.Greater(t, slow.exchangeCount.Load(), int64(1))
 		require.Equal(t, submitCount, slow.submitCount.Load())
+	})
+}
+
+func TestExchangeThatWasRefusedAsOverloadedIsOpenedAgainAfterItsDelay(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		connected, recorder, gateway := n.newClient(client.Options{}), &resultRecorder{}, n.shards[0].gateways[0]
+		gateway.fault.Store(&gatewayFault{refusesExchanges: true})
+		submitSteadily(t, n, connected, recorder, 1, 100)
+		require.LessOrEqual(t, gateway.exchangeCount.Load(), int64(5))
+		gateway.fault.Store(nil)
+		submitSteadily(t, n, connected, recorder, 101, 100)
+		submitCount := gateway.submitCount.Load()
+		submitSteadily(t, n, connected, recorder, 201, 100)
+		require.Equal(t, map[client.Status]int{client.StatusSettled: 300}, recorder.awaitResults(t))
+		require.Equal(t, submitCount, gateway.submitCount.Load())
 	})
 }
 

@@ -61,6 +61,7 @@ type gatewayFault struct {
 	archiveDelay        time.Duration
 	censoredNonce       uint64 // If not 0, a transaction with this nonce gets no result, and does not enter the pool.
 	refusesWatches      bool
+	refusesExchanges    bool
 	isHalfDuplex        bool          // Responds to Exchange only after the end of its requests, as some proxies do.
 	exchangeRefusal     error         // Ends an exchange at its next request.
 	exchangeDelay       time.Duration // Precedes the handling of an exchange.
