@@ -149,6 +149,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Review of what a node accepts from its peers](node-review.md)
 - [Review of the clients and the gateway API](client-review.md)
 - [Review of tickets, signature sums and the bound on streams](review-of-tickets-and-signatures.md)
+- [Review of the state machine, `Exchange` and the datagram reader](review-of-the-state-machine-and-exchange.md)
 - [Review of the clients' checks that changed for version 5](changed-client-checks-of-version-5.md)
 - [Safe defaults of the wallets](wallet-defaults.md)
 - [A repeated command must not pay twice](repeated-commands.md)

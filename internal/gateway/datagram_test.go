@@ -172,6 +172,9 @@ func (s *badSocket) Close() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	close(s.closed)
+	if s.Conn == nil { // The attempt was closed before its first datagram.
+		return nil
+	}
 	return s.Conn.Close()
 }
 
