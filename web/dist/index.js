@@ -864,7 +864,7 @@ var NaloraError = class extends Error {
 var callbackName = "naloraModuleStarted";
 var stallTimeoutMs = 3e4;
 async function openCompressedModule() {
-  const url = new URL("./nalora-f3544e8407bd018e.wasm.xz", import.meta.url);
+  const url = new URL("./nalora-e7f10e74733d7683.wasm.xz", import.meta.url);
   if (url.protocol === "file:") {
     const specifier = "node:fs/promises";
     const { readFile } = await import(
