@@ -31,7 +31,7 @@ The indexes, window and goroutines of `Exchange`, the amplification by refusals 
 past an epoch's end is as strict.
 
 Two limits stay. A client that pays fees and overloads the datagram reader limits new connections to two per turn, and refused connections use those turns too. That was not measured.
-By reading, the SDK's first contact, its POST to witnesses and its watches fail at gateways of version 4 without lowering a check, so clients are upgraded after the gateways. The new command paid through such gateways.
+By reading, the SDK's POST to witnesses and its watches fail at gateways of version 4 without lowering a check, so clients are upgraded after the gateways. The new command paid through such gateways.
 
 ## Flaky tests
 
