@@ -59,3 +59,34 @@ that was due, which the check counts against `EXACTLY-ONCE`. The run ended befor
 ## The third series
 
 Question, written before the run: do the corrected block limit and the cheaper slow member end those two failures?
+
+The machines were quiet Zen 3, without AVX-512. **At 700,000/s, 92b9e00 collapsed to 16,564/s, against 51,155 for fc9d777,** with about 80 changes of the leader and a gap of 3.2 s. Each change made the members send their waiting credits to the
+leaders, which then received 23 to 30 MB/s instead of 6, and so failed in turn. A build with five switches then ran once per row, for 14 s.
+
+| Switched off | Early proposals | Settled per second |
+| --- | --- | --- |
+| A slow leader's resignation | On | 50,975 |
+| That, and leaving the execution to faster members | On | 62,273 |
+| Large signature checks | On | 52,388 |
+| Those, and blocks above 12,288 | On | 53,348 |
+| Large checks | Off | 65,904 |
+| Large blocks | Off | 64,465 |
+| Both | Off | 65,158; 68,782 |
+| All five | Off | 62,916 |
+
+We had suspected the resignation. But every run without early proposals was faster than every run with them, so a validator with one core no longer uses them. Why they harm was not traced, and several cores, where they stay on, were not run here.
+The large blocks and checks neither gain nor lose on these machines.
+
+| a8253fb, in alternation with fc9d777 | Result |
+| --- | --- |
+| 700,000/s; the limit is 551,000 | 65,987; 67,006; 67,910 per second, against 65,324; 62,295; 51,938 |
+| Its second run, p50 / p90 / p99 / last in ms | Sent to proposed 6,056 / 11,110 / 12,193 / 12,679; proposed to final 200 / 301 / 398 / 470; final to verified 118 / 214 / 443 / 588 |
+| A validator's machine in it, %: computing / network / disk / outside / stolen / idle | 52 / 1 / 1 / 19 / 5 / 21. No member trailed by a second at p90, and one did in the third run. |
+| 300,000/s, and the largest validator killed | No gap above 286 ms under load, p99 of 513 and 844 ms, and every promise held |
+| Peak | **p50 of 262 and 488 ms, with about 14 changes of the leader.** Every promise held. |
+
+Leaders still change up to nine times in an overloaded run, and fc9d777's up to three times. The slow members' cases at 92b9e00 had gaps of 8.0 s (trailing), 1.8 s (onset) and 1.5 s (several). The fourth run lost most records.
+
+## The fourth series
+
+Question, written before the run: why does the leader change at the peak, and does fc9d777's on the same machines?
