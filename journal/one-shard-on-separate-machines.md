@@ -90,3 +90,13 @@ Leaders still change up to nine times in an overloaded run, and fc9d777's up to 
 ## The fourth series
 
 Question, written before the run: why does the leader change at the peak, and does fc9d777's on the same machines?
+
+The machines were noisy Zen 4, and each figure is one run of 14 s at the peak. The build is that of the third series, without early proposals. "No AVX-512" set `GODEBUG=cpu.avx512f=off,cpu.avx512=off`, to resemble Zen 3.
+
+| p50 in ms, within and across shards | Version 5 | Without the resignation and without leaving the execution to others | fc9d777 |
+| --- | --- | --- | --- |
+| No AVX-512 | 170; 431 | 221; 503, and two terms timed out under load | 210; 521 |
+| AVX-512 | 190; 452 | | 170; 414 |
+
+**The question stays open.** The default build changed no leader under load here, so the rules for slow members are not shown to be the cause. But on small machines self-clocking has no reliable lead over fc9d777, and the goal of 110 and 310 ms is missed.
+Our guess is the leader's fixed work: it sends each block, with its inline batches and the slices of 15 channels, to 24 members and three gateways, and was the least idle machine in the first series. The four series cost 177 core-hours.

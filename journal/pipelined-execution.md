@@ -34,7 +34,7 @@ An early proposal changes no rule of consensus. A real second view in flight wou
 
 - **The first version of the larger blocks halved the rate on separate machines:** 39,000 and 45,000/s under overload, against 66,000 for fc9d777, with 25 changes of the leader in 35 s. Empty views raised the limit, so a load step met blocks
   of 30,720 on slow members. By reading the code, a new leader's first block could then wait for two checks of 125 ms and for the rollback of an early block. The limit now exceeds 12,288 only while full blocks are quick, checks take 60 ms, and an
-  unused early block is rolled back in advance. The throttled shards above had three timeouts before the first and the last of those changes, and none after. They never collapsed, so they do not prove the fix.
+  unused early block is rolled back in advance. The throttled shards above had three timeouts before the first and the last of those changes, and none after. They never collapsed, and that fix was not enough: [separate machines](one-shard-on-separate-machines.md#the-third-series) collapsed again, until one-core validators stopped using early proposals.
 - **Large blocks also emptied the gateways' windows.** Three gateways keep 74,000 transfers in flight, and a transfer stays there for about four blocks. 13 validators were 71 to 74% busy, and settled 90,000 to 99,000/s. With blocks of at most
   a quarter of the pool, they were 91% busy at 115,000/s.
 - Checks of 16,000 with linked buckets were slower than those of 2,048 with AVX-512, because a list permits prefetching only one addition ahead. The sort costs about 60 ns more.

@@ -42,6 +42,9 @@ Three alternating runs on 32 otherwise idle AMD EPYC cores, with the data in mem
 | Its p99 | 510; 497; 500 | 403; 409; 406 |
 | Settled per second of 125,000 offered | 68,881; 87,654; 88,608 | 83,967; 92,417; 87,892 |
 
+At deca68f, with the vote of slow members and the off-site gateway, three such pairs of 8 s had a p50 of 75, 80 and 90 ms against 101, 99 and 113, and across shards of 246, 318 and 306 against 343, 346 and 372.
+The host withheld much CPU time from the last three of those six runs. The undisturbed pair is at 74% and 72%, so the first now misses its goal of 70%.
+
 **The price is more blocks and slices at low load.** In one pair of runs with 4 shards of 4 at 312/s each, a validator's block log grew by 4.9 MB instead of 2.7 in 20 s, and it took 331 µs per transfer instead of 192.
 Each slice stores its source's certificate. At the union's peak a shard receives about 400 slices a second instead of 120. Generated segments at that rate take its [archive](archive.md) from 38 to 53 GB a day with 3 signatures per certificate, and from 48 to 83 with 17.
 A body hash that covers only a hash of each slice's certificate would remove most of it, and changes the protocol.
