@@ -72,3 +72,6 @@ cores gave 2.07, 1.94, 1.88 and 1.96 µs per transfer, of which 1.4 were the tra
 ## 20 million accounts in 1 GiB
 
 With uniform traffic at 6,000/s on a busy Zen 5 machine, the one core was saturated: 41% read pages, and 20% collected garbage. Evicted pages, each chunk's buffer and a buffer of the hasher were 9 GB of it in a minute, and are now reused.
+
+At 4a1151d, one run of `national-catch-up.toml` on a 32-core Zen 3 machine had first votes after 18.3 s (away for 60 s), 19.2 s (empty disk) and 14.3 s (away for 10 s). The tip was reached 4 to 7 s earlier.
+Transfers had a p99 of 6.2 s over that run, and the backlog left `LIVENESS` and `ISOLATION` undecided.

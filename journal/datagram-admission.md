@@ -91,3 +91,5 @@ The text was the authors' draft 28, which became the RFC. Sections on the TLS pr
 | No such rule | The client did not know when its session ends | A grant states its lifetime |
 
 The fuzzers of requests, replies, tickets and the key file ran for 90 s each, and found nothing.
+
+At 4a1151d, `phones-overload.toml` settled 239, 222 and 220 of the rated 400 per second on an otherwise idle Zen 3 machine, whose host withheld some CPU time. So the goal of 360 is missed there.

@@ -52,10 +52,16 @@ export async function reviewPayment(page, recipient, amount) {
   await page.click("#send");
 }
 
-/** @type {(page: Page, recipient: string, amount: string) => Promise<void>} */
+/**
+ * A new warning disables the confirmation, and the page ignores a click that arrives just then. The review stays open in that case.
+ * @type {(page: Page, recipient: string, amount: string) => Promise<void>}
+ */
 export async function sendPayment(page, recipient, amount) {
   await reviewPayment(page, recipient, amount);
   await page.click("#confirm");
+  while (await page.isVisible("#confirm")) {
+    await page.click("#confirm");
+  }
 }
 
 /** Waits until the activity list has exactly these rows, the newest first. @type {(page: Page, expected: RegExp[]) => Promise<void>} */
