@@ -103,7 +103,8 @@ type Authorization struct {
 	Time      protocol.Timestamp // Of the block that proves it.
 	Remaining uint64             // What captures can take at Time, at most.
 	// Guaranteed is Remaining if the account can collect that until the expiry: it is a hold without a hash lock that has started, names
-	// the account's key, and permits the account as a payee. Otherwise it is 0. Only a freeze of the payer overrides the guarantee.
+	// the account's key, and permits the account as a payee, and its payer is not frozen. Otherwise it is 0. Only a later freeze of the
+	// payer overrides the guarantee.
 	Guaranteed uint64
 }
 
@@ -115,7 +116,7 @@ func (a *Account) describeAuthorization(state protocol.AuthorizationState, block
 		described.Status = AuthorizationExpired
 	default:
 		described.Status, described.Remaining = AuthorizationOpen, record.ComputeRemaining(blockTime)
-		if record.IsReserved && record.HashLock.IsZero() && record.StartsAt <= blockTime &&
+		if record.IsReserved && record.HashLock.IsZero() && record.StartsAt <= blockTime && !record.IsPayerFrozen &&
 			record.CaptureKey == a.config.Signer.PublicKey() && record.PermitsPayee(a.config.Address) {
 			described.Guaranteed = described.Remaining
 		}

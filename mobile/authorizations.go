@@ -26,7 +26,8 @@ type AuthorizationTerms struct {
 	Payees string
 }
 
-// Authorization has ID, State, Remaining and Guaranteed, and unless it is closed Payer, ExpiresAtMs, NextNumber and its terms.
+// Authorization has ID, State, Remaining and Guaranteed, and unless it is closed Payer, IsPayerFrozen, ExpiresAtMs, NextNumber and
+// its terms.
 type Authorization appwallet.Authorization
 
 func (t *AuthorizationTerms) convertTerms() (terms appwallet.AuthorizationTerms, _ error) {

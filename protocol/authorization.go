@@ -23,6 +23,8 @@ const (
 	// MaxBlockCaptureLegs is the number of legs after which a block executes no further capture. One without legs counts as one.
 	MaxBlockCaptureLegs = MaxBlockTransfers
 	MaxBlockExpiries    = 512
+	// MaxBlockFrozenSlots is the number of authorizations of frozen or unfrozen payers after which a block executes no further resolution.
+	MaxBlockFrozenSlots = 1024
 	// CaptureNonceBase plus n is the nonce in the receipts of the n-th leg that captures have taken from an account.
 	CaptureNonceBase = 3 * KeyedNonceBase
 )
@@ -186,6 +188,8 @@ type Authorization struct {
 	SignerKey PublicKey
 	// Captured is the sum of the captures in the period with PeriodIndex.
 	Captured, PeriodIndex uint64
+	// IsPayerFrozen equals the payer's Controls.IsFrozen at the end of each block.
+	IsPayerFrozen bool
 }
 
 // Code implements codec.Value.
@@ -197,6 +201,7 @@ func (a *Authorization) Code(c *codec.Codec) {
 	a.SignerKey.codeOptional(c)
 	c.Varint(&a.Captured)
 	c.Varint(&a.PeriodIndex)
+	c.Bool(&a.IsPayerFrozen)
 }
 
 // HasSigner reports whether SignerKey is set.

@@ -140,6 +140,9 @@ func formatAuthorization(currency protocol.Currency, authorization *client.Autho
 		text += fmt.Sprintf("\n  %s\n  payer %s, remaining %s, guaranteed to this wallet %s, next capture %d",
 			describeTerms(&record.AuthorizationTerms, formatAmount(currency, record.Amount)), record.Payer,
 			formatAmount(currency, authorization.Remaining), formatAmount(currency, authorization.Guaranteed), authorization.CaptureCount+1)
+		if record.IsPayerFrozen {
+			text += "\n  The union has FROZEN the payer's account, so no capture can execute."
+		}
 	}
 	return text
 }

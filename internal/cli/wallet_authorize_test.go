@@ -209,3 +209,21 @@ func TestQuorumGivesAndRevokesAMandateThatOutlastsItsLimit(t *testing.T) {
 	executeOrder("release.json", "officer.key")
 	require.Equal(t, "closed", user.runJSON("wallet", "authorizations", id)["state"])
 }
+
+func TestHoldOfAFrozenPayerGuaranteesNothing(t *testing.T) {
+	user := newTerminal(t)
+	user.startDevnet("--shards", "2", "--gateways", "1", "--can-freeze")
+	payer := user.createWallet("payer.key", "0")
+	user.createWallet("shop.key", "1")
+	user.runCommand("wallet", "send", payer, "1000")
+	id := user.runJSON("wallet", "authorize", readPublicKey(user, "shop.key"), "300", "--wallet", "payer.key")["authorization_id"].(string)
+	verify := []string{"wallet", "authorizations", id, "--wallet", "shop.key"}
+
+	user.executeResolution(1, "--freeze", payer)
+	require.Subset(t, user.runJSON(verify...), map[string]any{"state": "open", "remaining": "300", "guaranteed": "0", "payer_frozen": true})
+	user.executeResolution(2, "--unfreeze", payer)
+	unfrozen := user.runJSON(verify...)
+	require.Equal(t, "300", unfrozen["guaranteed"])
+	require.NotContains(t, unfrozen, "payer_frozen")
+	require.Equal(t, "settled", user.runJSON("wallet", "capture", id, "300", "--wallet", "shop.key")["status"])
+}

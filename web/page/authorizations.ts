@@ -17,7 +17,8 @@ function describeAuthorization({ terms, remaining }: Authorization, formatAmount
     return "It is closed, so nothing more can be collected.";
   }
   const period = terms.periodMonths ? ` every ${terms.periodMonths === 1 ? "month" : `${terms.periodMonths} months`}` : terms.periodSeconds ? ` every ${terms.periodSeconds} s` : "";
-  return `${terms.type === "hold" ? "Hold" : "Subscription"} of ${formatAmount(terms.amount)}${period} until ${formatTime(terms.expiresAt)}. ${formatAmount(remaining)} can be collected now.`;
+  const availability = terms.isPayerFrozen ? "Nothing can be collected while the payer's account is frozen." : `${formatAmount(remaining)} can be collected now.`;
+  return `${terms.type === "hold" ? "Hold" : "Subscription"} of ${formatAmount(terms.amount)}${period} until ${formatTime(terms.expiresAt)}. ${availability}`;
 }
 
 export class AuthorizationPanel {

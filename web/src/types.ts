@@ -196,11 +196,11 @@ export interface Authorization {
   state: "open" | "expired" | "closed";
   /** What captures can take now, at most. */
   remaining: bigint;
-  /** What this wallet can collect until the expiry, unless the union freezes the payer. It is 0 for a mandate or a hash lock. */
+  /** What this wallet can collect until the expiry, unless the union later freezes the payer. It is 0 for a mandate, a hash lock or a frozen payer. */
   guaranteed: bigint;
   /** Absent once it is closed. */
   terms?: Pick<AuthorizationTerms, "type" | "captureKey" | "amount" | "periodSeconds" | "periodMonths" | "hashLock"> & {
-    payer: string; reference: string; startsAt: Date; expiresAt: Date; payees: string[]; nextNumber: number;
+    payer: string; reference: string; startsAt: Date; expiresAt: Date; payees: string[]; nextNumber: number; isPayerFrozen: boolean;
   };
 }
 

@@ -138,3 +138,29 @@ func TestCreditsToKeylessRecordsChangeNoAuthorization(t *testing.T) {
 	require.EqualValues(t, 1000, chain.GetBalance(payer.Address))
 	requireSupply(t, chain)
 }
+
+func TestFreezesOfPayersAreCopiedToTheirSlotsAndBounded(t *testing.T) {
+	chain, _ := newChains(t, ledgertest.Options{Balance: 1_000_000, CanFreeze: true})
+	large, small, submitter := chain.GetAccount(1), chain.GetAccount(2), chain.GetAccount(3)
+	largeIDs, _ := createAuthorizations(chain, large, newHoldTerms(chain, 3, time.Hour), protocol.MaxOpenAuthorizations)
+	smallIDs, _ := createAuthorizations(chain, small, newHoldTerms(chain, 3, time.Hour), 2)
+	countFrozen := func(ids []protocol.AuthorizationID) (count int) {
+		for _, id := range ids {
+			if slot, _ := chain.State.GetAccount(id.ComputeAddress()); protocol.DecodeAuthorization(slot.Attachment).IsPayerFrozen {
+				count++
+			}
+		}
+		return count
+	}
+	signAction := func(kind protocol.ActionKind, payer ledgertest.Account) *protocol.Transaction {
+		return chain.SignOperation(submitter, chain.ApproveAction(kind, payer.Address, 0))
+	}
+
+	first, second := signAction(protocol.ActionFreeze, large), signAction(protocol.ActionFreeze, small)
+	require.Equal(t, []ledger.Skip{{ID: second.ID, Err: ledger.ErrBlockLimit}}, chain.AppendTransactions(first, second).Skipped)
+	require.Equal(t, []int{len(largeIDs), 0}, []int{countFrozen(largeIDs), countFrozen(smallIDs)})
+	chain.AppendTransactions(signAction(protocol.ActionFreeze, small))
+	chain.AppendTransactions(signAction(protocol.ActionUnfreeze, large))
+	require.Equal(t, []int{0, len(smallIDs)}, []int{countFrozen(largeIDs), countFrozen(smallIDs)})
+	requireSupply(t, chain)
+}

@@ -217,6 +217,16 @@ func (m *model) expireAuthorizations() {
 	}
 }
 
+// copyFreezes ends a block.
+func (m *model) copyFreezes() {
+	for _, open := range m.listOpen(func(*modelAuthorization) bool { return true }) {
+		if isFrozen := m.readControls(open.created.Payer).IsFrozen; isFrozen != open.created.IsPayerFrozen {
+			open.created.IsPayerFrozen = isFrozen
+			m.rebuildAttachments(open)
+		}
+	}
+}
+
 func decodeCapture(transaction *protocol.Transaction) (capture protocol.Capture) {
 	_ = codec.Decode(transaction.Payload, &capture)
 	return capture
@@ -403,6 +413,9 @@ func (m *modelMachine) recordAuthorizations(parent, next *model) {
 			"expired":     authorization.isClosed && index < len(parent.authorizations) && authorization.created.ExpiresAt < next.blockTime,
 			"renewed": count > 1 && authorization.countPeriods(authorization.captures[0].time) <
 				authorization.countPeriods(authorization.captures[count-1].time),
+			"payer frozen": authorization.created.IsPayerFrozen,
+			"payer unfrozen": !authorization.created.IsPayerFrozen && index < len(parent.authorizations) &&
+				parent.authorizations[index].created.IsPayerFrozen,
 			"unlocked": count > 0 && len(authorization.captures[0].legs) > 0 && !authorization.created.HashLock.IsZero(),
 			"split":    count > 0 && len(authorization.captures[0].legs) == protocol.MaxCaptureLegs,
 			"ordered":  count > 0 && !authorization.created.IsReserved && authorization.created.SignerKey == protocol.PublicKey{},
@@ -420,7 +433,7 @@ func TestAuthorizationsMatchTheNaiveModel(t *testing.T) {
 	terms, unfunded := ledger.ErrCaptureTerms.Error()+": ", ledger.ErrCaptureUnfunded.Error()+": "
 	outcomeCounts, roundCount := map[string]int{}, 0
 	for _, outcome := range []string{
-		"slot reused", "expired", "renewed", "unlocked", "split", "ordered",
+		"slot reused", "expired", "renewed", "unlocked", "split", "ordered", "payer frozen", "payer unfrozen",
 		"authorization_expiry", "authorization_closed", "authorization_reserved",
 		terms + "it has expired, or has not started", terms + "the legs exceed the remaining amount",
 		terms + "the preimage does not match the hash lock", terms + "a recipient is not among its payees",

@@ -255,7 +255,8 @@ func (m *model) executeBlock(blockTime protocol.Timestamp, candidates *protocol.
 			executed = append(executed, transaction)
 		}
 	}
-	if next.expireAuthorizations(); fees > 0 {
+	next.expireAuthorizations()
+	if next.copyFreezes(); fees > 0 {
 		next.appendReceipt(protocol.Receipt{Kind: protocol.ReceiptFees, Account: m.unionAccount, Amount: fees})
 	}
 	next.forgottenCount = max(0, len(next.usedKeys)-next.keyCapacity)

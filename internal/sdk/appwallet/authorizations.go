@@ -67,6 +67,7 @@ type Authorization struct {
 	HashLock      string `json:"hashLock,omitzero"`
 	Payees        string `json:"payees"` // Separated by spaces.
 	NextNumber    int64  `json:"nextNumber"`
+	IsPayerFrozen bool   `json:"isPayerFrozen"`
 }
 
 func joinWithSpaces[Element fmt.Stringer](elements []Element) string {
@@ -84,6 +85,7 @@ func convertAuthorization(source *client.Authorization) *Authorization {
 	if record := source.Record; record != nil {
 		converted.Type, converted.Payer, converted.CaptureKey = record.GetTypeName(), record.Payer.String(), record.CaptureKey.String()
 		converted.Amount, converted.Reference = int64(record.Amount), string(bytes.Runes(record.Reference))
+		converted.IsPayerFrozen = record.IsPayerFrozen
 		converted.StartsAtMs, converted.ExpiresAtMs = record.StartsAt.Time().UnixMilli(), record.ExpiresAt.Time().UnixMilli()
 		converted.PeriodSeconds, converted.PeriodMonths = int64(record.PeriodSeconds), int64(record.PeriodMonths)
 		if converted.Payees, converted.NextNumber = joinWithSpaces(record.Payees), int64(source.CaptureCount+1); !record.HashLock.IsZero() {

@@ -103,15 +103,18 @@ type Authorization struct {
 	ExpiresAt       *time.Time      `json:"expires_at,omitempty"`
 
 	// Guaranteed Whole minor units.
-	Guaranteed    Amount     `json:"guaranteed"`
-	HashLock      *Hash      `json:"hash_lock,omitempty"`
-	NextNumber    *Count     `json:"next_number,omitempty"`
-	Payees        *[]Address `json:"payees,omitempty"`
-	Payer         *Address   `json:"payer,omitempty"`
-	PeriodMonths  *Count     `json:"period_months,omitempty"`
-	PeriodSeconds *Count     `json:"period_seconds,omitempty"`
-	Reference     *string    `json:"reference,omitempty"`
-	ReferenceHex  *string    `json:"reference_hex,omitempty"`
+	Guaranteed Amount     `json:"guaranteed"`
+	HashLock   *Hash      `json:"hash_lock,omitempty"`
+	NextNumber *Count     `json:"next_number,omitempty"`
+	Payees     *[]Address `json:"payees,omitempty"`
+	Payer      *Address   `json:"payer,omitempty"`
+
+	// PayerFrozen The union has frozen the payer, so no capture can execute.
+	PayerFrozen   *bool   `json:"payer_frozen,omitempty"`
+	PeriodMonths  *Count  `json:"period_months,omitempty"`
+	PeriodSeconds *Count  `json:"period_seconds,omitempty"`
+	Reference     *string `json:"reference,omitempty"`
+	ReferenceHex  *string `json:"reference_hex,omitempty"`
 
 	// Remaining Whole minor units.
 	Remaining Amount     `json:"remaining"`

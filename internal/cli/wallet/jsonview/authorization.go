@@ -34,6 +34,7 @@ type Authorization struct {
 	HashLock      protocol.Hash      `json:"hash_lock,omitzero"`
 	Payees        []protocol.Address `json:"payees,omitzero"`
 	NextNumber    uint64             `json:"next_number,omitzero"` // Of a capture.
+	IsPayerFrozen bool               `json:"payer_frozen,omitzero"`
 }
 
 // NewAuthorization converts authorization.
@@ -46,7 +47,7 @@ func NewAuthorization(authorization *client.Authorization) Authorization {
 		output.Reference, output.StartsAt, output.ExpiresAt = newReference(record.Reference), record.StartsAt.Time(),
 			record.ExpiresAt.Time()
 		output.PeriodSeconds, output.PeriodMonths, output.HashLock = record.PeriodSeconds, record.PeriodMonths, record.HashLock
-		output.Payees, output.NextNumber = record.Payees, authorization.CaptureCount+1
+		output.Payees, output.NextNumber, output.IsPayerFrozen = record.Payees, authorization.CaptureCount+1, record.IsPayerFrozen
 	}
 	return output
 }

@@ -438,6 +438,7 @@ components:
         hash_lock: {$ref: "#/components/schemas/Hash"}
         payees: {type: array, items: {$ref: "#/components/schemas/Address"}}
         next_number: {$ref: "#/components/schemas/Count"}
+        payer_frozen: {type: boolean, description: "The union has frozen the payer, so no capture can execute."}
     AuthorizationList:
       type: object
       required: [authorizations]

@@ -32,6 +32,7 @@ func (a *resolvedAction) applyEffect(e *execution) {
 	if a.Kind != protocol.ActionIssue {
 		isFrozen := a.Kind == protocol.ActionFreeze
 		e.accounts.ModifyControls(e.accounts.FindOrCreateAccount(&a.Account)).IsFrozen = isFrozen
+		e.recordFreeze(a.Account)
 		if kind = protocol.ReceiptUnfrozen; isFrozen {
 			kind = protocol.ReceiptFrozen
 		}

@@ -36,6 +36,7 @@ type execution struct {
 	voidedRangeCount   int
 	examinedOrderCount int
 	captureLegCount    int
+	frozen             frozenPayers
 	// The remaining fields are memory that each authorization reuses.
 	prefetchedAddresses [2 * prefetch.BatchSize]protocol.Address
 	attachmentBuffer    []byte
@@ -97,6 +98,7 @@ func (e *execution) executeBody(candidates *protocol.Body, verifySlices BatchVer
 	e.executeSlices(candidates.Slices, verifySlices)
 	e.executeTransactions(candidates.Transactions)
 	e.expireAuthorizations()
+	e.updateFrozenSlots()
 	e.executeNotices(notices)
 	if e.fees > 0 {
 		e.creditAccount(e.getUnionAccount(), protocol.ReceiptFees, e.fees)

@@ -20,6 +20,7 @@ func (e *execution) exceedsBlockLimit(senderIndex uint32, transaction *protocol.
 		return e.captureLegCount >= protocol.MaxBlockCaptureLegs
 	}
 	return (e.stakingCount == protocol.MaxBlockStakingOperations && VerifiesSignatures(transaction.Kind)) ||
+		(e.frozen.slotCount >= protocol.MaxBlockFrozenSlots && transaction.Kind == protocol.KindResolution) ||
 		(e.voidedRangeCount >= protocol.MaxBlockVoidedRanges && transaction.PaymentKey.IsZero() &&
 			e.accounts.ReadExtension(senderIndex).UnusedNonces.IsVoidedBy(transaction.Nonce))
 }
