@@ -44,6 +44,15 @@ func (p *Capture) Code(c *codec.Codec) {
 	codec.Optional(c, &p.Preimage, (*Hash).Code)
 }
 
+// ReadLegCount returns the number of legs of a valid encoded Capture, and 0 to MaxCaptureLegs for any other input.
+func ReadLegCount(encoded []byte) int {
+	const countOffset = 2 + 8 + len(AuthorizationID{}.Secret)
+	if len(encoded) <= countOffset {
+		return 0
+	}
+	return min(int(encoded[countOffset]), MaxCaptureLegs)
+}
+
 // SumLegs returns the captured amount. p must be valid.
 func (p *Capture) SumLegs() (amount uint64) {
 	for index := range p.Legs {

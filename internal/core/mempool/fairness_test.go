@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -255,4 +256,28 @@ func TestOrdersOfOneGatewayNeitherSlowABlockNorHaveAnothersSkipped(t *testing.T)
 	require.LessOrEqual(t, f.CountBatchTransactions(largest), protocol.MaxBlockStakingOperations)
 	_, err := f.Resolve(startTime, append(floodIDs[:protocol.MaxBlockStakingOperations/ordersPerBatch], freezeID))
 	require.ErrorContains(t, err, "the limit is", "a faulty leader cannot propose more")
+}
+
+func TestBlockLimitChargesCapturesByTheirLegs(t *testing.T) {
+	signCapture := func(legCount int) *protocol.Transaction {
+		capture := protocol.Capture{Legs: make([]protocol.CaptureLeg, legCount)}
+		return capture.NewContent(protocol.NetworkID{}, 1, 0, 0).Sign(senderKey)
+	}
+	for legCount := range protocol.MaxCaptureLegs + 1 {
+		f, capture, cost := newFixture(), signCapture(legCount), 3+legCount
+		oversized := &Batch{Transactions: slices.Repeat([]*protocol.Transaction{capture}, MaxBatchCost/cost+1)}
+		require.ErrorIs(t, f.Add(startTime, peer.ID{3}, codec.Encode(oversized)), ErrInvalidBatch)
+		var ids []protocol.Hash
+		for salt := range uint64(MaxProposalCost/MaxBatchCost + 1) {
+			ids = append(ids, f.addBatch(t, byte(1+salt%2), salt, oversized.Transactions[1:]...))
+		}
+		f.verifyAll()
+		require.Equal(t, 3*(MaxBatchCost/cost), f.CountBatchTransactions(f.selectBatches(3*MaxBatchCost)))
+		_, err := f.Resolve(startTime, ids)
+		require.ErrorContains(t, err, "the limit is", "a faulty leader cannot propose more")
+	}
+	for _, payload := range [][]byte{nil, bytes.Repeat([]byte{255}, 26), bytes.Repeat([]byte{255}, 27)} {
+		malformed := protocol.TransactionContent{Kind: protocol.KindCapture, Payload: payload}.Sign(senderKey)
+		require.Contains(t, []int{3, 3 + protocol.MaxCaptureLegs}, ComputeExecutionCost(malformed))
+	}
 }

@@ -479,3 +479,29 @@ func TestFullPoolDoesNotReadTheState(t *testing.T) {
 	f.config.CheckTransaction = func(*protocol.Transaction) error { return errors.New("CheckTransaction was called") }
 	require.ErrorIs(t, f.submit(newContent(1, 1).Sign(signingKey)).TakeOutcomes()[0].Err, ErrFull)
 }
+
+func TestBatchesOfCapturesAndTransfersStayWithinTheCostLimit(t *testing.T) {
+	f := newFixture(t)
+	f.holdWindowAtMaximum()
+	transactions, totalCost := make([]*protocol.Transaction, 1500), 0
+	for index := range transactions {
+		content := newContent(index%7, uint64(1+index))
+		if index%3 > 0 {
+			content.Kind, content.Amount = protocol.KindCapture, 0
+			content.Payload = codec.Encode(&protocol.Capture{Legs: make([]protocol.CaptureLeg, index%9)})
+		}
+		transactions[index] = content.AttachSignature(protocol.Signature{})
+		totalCost += mempool.ComputeExecutionCost(transactions[index])
+	}
+	require.Empty(t, f.submit(transactions...).TakeOutcomes())
+	for len(f.unverified) > 0 {
+		f.queueVerified(f.takeVerifierJob(), nil)
+	}
+	f.advanceTime(time.Second / 10)
+	require.Equal(t, len(transactions), f.GetStats().Outstanding)
+	require.Equal(t, totalCost, f.window.cost)
+	require.Greater(t, len(f.received), 3)
+	for _, batch := range f.received {
+		require.LessOrEqual(t, mempool.ComputeWork(batch.Transactions), mempool.MaxBatchCost)
+	}
+}

@@ -6,6 +6,8 @@
 // of it, and the first item of a flow within four items per waiting flow.
 package fairqueue
 
+import "slices"
+
 // rotationPeriod is the number of items of which the rotation selects one.
 const rotationPeriod = 4
 
@@ -53,6 +55,15 @@ func (q *Queue[T]) Push(flow *Flow, item T) {
 	if !flow.isInRotation {
 		flow.isInRotation, q.rotation = true, append(q.rotation, flow)
 	}
+}
+
+// Peek returns the item that Pop would remove. The queue must not be empty.
+func (q *Queue[T]) Peek() T {
+	flow := q.slots[0].flow
+	if (q.popCount+1)%rotationPeriod == 0 {
+		flow = q.rotation[slices.IndexFunc(q.rotation, func(candidate *Flow) bool { return !candidate.IsEmpty() })]
+	}
+	return q.slots[flow.first-q.firstSequence].item
 }
 
 // Pop removes and returns the next item. The queue must not be empty.

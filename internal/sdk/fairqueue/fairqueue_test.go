@@ -15,7 +15,8 @@ func TestEveryItemLeavesInFlowOrderWithinBothBounds(t *testing.T) {
 		var pushedCounts, poppedCounts [len(flows)]int
 		var itemCount, popCount int
 		popItem := func() {
-			popped := queue.Pop()
+			peeked, popped := queue.Peek(), queue.Pop()
+			require.Equal(t, popped, peeked)
 			itemCount, popCount = itemCount-1, popCount+1
 			require.Equal(t, itemCount, queue.CountItems())
 			require.Equal(t, poppedCounts[popped.flowIndex], popped.number)
