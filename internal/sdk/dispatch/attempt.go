@@ -38,9 +38,11 @@ type Attempt struct {
 	overloadCount int // The lane's when the attempt started.
 	// followsSilence means that its latency may be that of a stall, which says nothing about the gateway's backlog.
 	followsSilence                     bool
+	isRetry                            bool // Of Lane.retryFailedRoute. Its failure is no new reason for a search.
 	hasMessage, hasDatagrams, isClosed bool
 }
 
+// startAttempt gives the attempt those of batch that have no owner.
 func (l *Lane) startAttempt(now time.Time, selected *route, batch []*Transfer) *Attempt {
 	isDeferred := !l.deferredAt.IsZero()
 	a := &Attempt{
@@ -53,12 +55,14 @@ func (l *Lane) startAttempt(now time.Time, selected *route, batch []*Transfer) *
 		(isDeferred || !slices.ContainsFunc(l.attempts, (*Attempt).IsUnanswered))
 	a.hasDatagrams = a.UsesDatagrams
 	for _, transfer := range batch {
-		a.ownTransfer(transfer)
+		if transfer.attempt == nil {
+			a.ownTransfer(transfer)
+		}
 		transfer.lateAt &^= selected.bit
 		transfer.exposureCount++
 	}
 	l.attempts, selected.sentAt, l.sentAt = append(l.attempts, a), now, now
-	selected.unansweredCount++
+	selected.unansweredCount, selected.needsRetry = selected.unansweredCount+1, false
 	a.enterStage(now, StageConnecting)
 	l.spaceHedges(now)
 	l.driver.StartAttempt(a)
@@ -99,6 +103,7 @@ func (a *Attempt) close(now time.Time) {
 	if a.isClosed = true; a.ownedCount > 0 {
 		a.requeueTransfers(now)
 	}
+	a.recordMessage()
 	a.lane.attempts = slices.DeleteFunc(a.lane.attempts, func(other *Attempt) bool { return other == a })
 	a.lane.driver.CloseAttempt(a)
 }

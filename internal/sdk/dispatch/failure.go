@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/api"
@@ -145,7 +146,7 @@ func (a *Attempt) applyRefusal(now time.Time, transfer *Transfer, refusal *Failu
 func (a *Attempt) HandleFailure(now time.Time, failure *Failure) {
 	if a.isCurrent() && !a.IsComplete() {
 		l := a.lane
-		l.hasFailed = true
+		l.hasFailed = l.hasFailed || !a.isRetry
 		l.shortenPostponement(now, a, l.drawDuration(maxReconnectDelay))
 		delay := a.recordFailure(now, failure)
 		for index, transfer := range a.Transfers {
@@ -192,5 +193,23 @@ func (a *Attempt) recordFailure(now time.Time, failure *Failure) (delay time.Dur
 		delay = min(minRetryDelay<<min(l.failureCount-immediateRetryCount-1, maxDoublings), l.profile.maxRetryDelay)
 	}
 	l.probeAt = now.Add(delay)
+	// PENDING follows a full wait, and gateways that stay overloaded must get fewer requests.
+	a.route.needsRetry = failure.Code != api.RefusalCode_REFUSAL_CODE_PENDING && (!isOverload || l.overloadCount <= immediateRetryCount)
 	return delay
+}
+
+// retryFailedRoute repeats a phone's request at a gateway that has failed, once its backoff has ended. Timeouts double because gateways
+// hold the request, which that one does not. The retry owns no transfer, so its failure causes no request to another gateway.
+func (l *Lane) retryFailedRoute(now time.Time) {
+	ownerIndex := slices.IndexFunc(l.attempts, func(attempt *Attempt) bool { return attempt.ownedCount > 0 })
+	if l.profile.maxBatchTransfers > 1 || l.timeoutCount < stalledTimeoutCount || ownerIndex < 0 || l.isExplainedByStall(now) {
+		return
+	}
+	owner := l.attempts[ownerIndex]
+	for _, failed := range l.routes {
+		if failed.needsRetry && failed != owner.route && !l.driver.IsAwaitingWitnesses() &&
+			l.isDue(now, pickLatest(failed.retryAt, owner.timerAt.Add(owner.timeout+2*owner.roundTrip))) {
+			l.startAttempt(now, failed, owner.Transfers).isRetry = true
+		}
+	}
 }

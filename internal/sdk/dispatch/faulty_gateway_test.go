@@ -59,3 +59,43 @@ func TestAnotherRefusalDoesNotShortenTheWaitForFunds(t *testing.T) {
 		require.GreaterOrEqual(t, f.now.Sub(f.started[0].startedAt), fundsTimeout)
 	}
 }
+
+// awaitLateHedge fails each attempt at the honest one of two gateways until the timeouts have doubled four times.
+func awaitLateHedge(profile *Profile, seed uint64) (f *fixture, silent Gateway) {
+	f = newFixture(profile, newGateways(2, 0), seed)
+	f.addTransfer()
+	attempt, _ := f.awaitAttempt()
+	for silent = attempt.Gateway; f.timeoutCount < 5 || attempt.Gateway == silent; attempt, _ = f.awaitAttempt() {
+		if attempt.Gateway != silent {
+			attempt.HandleFailure(f.now, connectionLost)
+		}
+	}
+	attempt.HandleFailure(f.now, connectionLost)
+	return f, silent
+}
+
+func TestSilentGatewayHoldsALateHedgeOnlyForTheBackoffOfAnother(t *testing.T) {
+	for seed := range uint64(20) {
+		f, silent := awaitLateHedge([]*Profile{&Browser, &Phone}[seed%2], seed)
+		require.NotEmpty(t, f.open)
+		failedAt := f.now
+		for attempt, _ := f.awaitAttempt(); attempt.Gateway == silent; {
+			attempt, _ = f.awaitAttempt()
+		}
+		require.LessOrEqual(t, f.now.Sub(failedAt), maxBackoff*5/4, "until the next attempt at the honest gateway")
+	}
+}
+
+func TestRetriesAtAStoppedGatewayCauseNoRequestToAnother(t *testing.T) {
+	f, running := awaitLateHedge(&Browser, 0)
+	const duration = 10 * time.Minute
+	requestCount := 0
+	for end := f.now.Add(duration); f.now.Before(end); {
+		if attempt, _ := f.awaitAttempt(); attempt.Gateway == running {
+			requestCount++
+		} else {
+			attempt.HandleFailure(f.now, connectionLost)
+		}
+	}
+	require.LessOrEqual(t, requestCount, int(duration/Browser.maxTimeout)+1)
+}

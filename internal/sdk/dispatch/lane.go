@@ -147,6 +147,7 @@ func (l *Lane) Tick(now time.Time) time.Time {
 			l.dispatchBatches(now)
 		}
 	}
+	l.retryFailedRoute(now)
 	l.checkSearch(now)
 	if l.archive != nil {
 		l.isDue(now, l.archive.Tick(now))

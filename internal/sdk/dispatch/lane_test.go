@@ -114,13 +114,20 @@ func TestPhonesWhoseHeldRequestsFailTogetherRetryAtDifferentTimes(t *testing.T) 
 	require.Greater(t, slices.Max(delays)-slices.Min(delays), maxReconnectDelay/2)
 }
 
-func TestBrowserKeepsOnlyItsOldestAndNewestOverdueAttempt(t *testing.T) {
-	f := newFixture(&Browser, newGateways(3, 0), 0)
-	f.addTransfer()
-	for range 5 {
-		f.awaitAttempt()
+func TestBrowserKeepsOnlyItsNewestAttemptAndOneAtAnotherGateway(t *testing.T) {
+	for _, gatewayCount := range []int{2, 3} {
+		f := newFixture(&Browser, newGateways(gatewayCount, 0), 0)
+		f.addTransfer()
+		for range 4 {
+			f.awaitAttempt()
+		}
+		for range 6 {
+			newest, _ := f.awaitAttempt()
+			require.Len(t, f.open, 2)
+			require.Same(t, newest, f.open[1])
+			require.NotSame(t, newest.Gateway, f.open[0].Gateway)
+		}
 	}
-	require.Equal(t, []*Attempt{f.started[0], f.started[4]}, f.open)
 }
 
 func TestRepeatedBatchAtOneGatewayKeepsTheAttemptAtAnother(t *testing.T) {

@@ -53,6 +53,7 @@ type route struct {
 	backoff        time.Duration // 0 unless the gateway has failed since that result.
 	retryAt        time.Time
 	requestedUntil time.Time // The gateway has asked for no request before this time.
+	needsRetry     bool      // Its newest attempt has failed: see Lane.retryFailedRoute.
 	deferredAt     time.Time // Of its newest overload reply by datagram.
 	watchCount     int
 	isWatched      bool

@@ -65,19 +65,18 @@ func (a *Attempt) enterStage(now time.Time, stage Stage) {
 	}
 }
 
-// recordSending closes the overdue attempts between the oldest and this one. A stall without a proof would otherwise make each
-// waiting phone hold a connection per hedge. Batches need no connection of their own, so they keep one at a second gateway.
+// recordSending closes the overdue attempts except the oldest at another gateway, or else the oldest. A stall without a proof would
+// otherwise make each waiting phone hold a connection per hedge. Batches need no connection of their own, so they keep both.
 func (a *Attempt) recordSending(now time.Time) {
 	if !a.overdueAt.IsZero() {
 		return
 	}
 	a.overdueAt = now.Add(overdueDelay + 2*a.roundTrip)
-	keptIndex := slices.IndexFunc(a.lane.attempts, func(other *Attempt) bool {
-		return other.route != a.route && a.lane.profile.maxBatchTransfers > 1
-	})
-	for index := len(a.lane.attempts) - 1; index > 0; index-- {
+	keptIndex := max(0, slices.IndexFunc(a.lane.attempts, func(other *Attempt) bool { return other.route != a.route }))
+	for index := len(a.lane.attempts) - 1; index >= 0; index-- {
 		other := a.lane.attempts[index]
-		if index != keptIndex && other.ownedCount == 0 && !other.overdueAt.IsZero() && now.After(other.overdueAt) {
+		isKept := index == keptIndex || index == 0 && (a.lane.profile.maxBatchTransfers > 1 || other == a.lane.stall.heldAttempt)
+		if !isKept && other.ownedCount == 0 && !other.overdueAt.IsZero() && now.After(other.overdueAt) {
 			other.close(now)
 		}
 	}
