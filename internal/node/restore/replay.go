@@ -10,7 +10,6 @@ import (
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/storage/coldstore"
 	"github.com/nalora/nalora/protocol"
-	"github.com/nalora/nalora/protocol/ceremony"
 )
 
 const (
@@ -20,28 +19,13 @@ const (
 	progressLogInterval    = 5 * time.Second
 )
 
-// continuation is the blocks of one segment that follow the imported ones within the current epoch.
-type continuation struct {
-	blocks      []*protocol.Block
-	proofs      []protocol.HeaderProof // Verified. The last is that of the last block.
-	isRedundant bool
-}
-
-func (c *continuation) getLastHeader() *protocol.Header { return &c.blocks[len(c.blocks)-1].Header }
-
-func (c *continuation) getView() uint64 {
-	return c.proofs[len(c.proofs)-1].Certified.Certificate.Vote.View
-}
-
 func (r *restorer) replayBlocks() error {
-	imported, isRedundant, progressLog := &r.Chain.GetCommitted().Header, true, rate.Sometimes{Interval: progressLogInterval}
+	imported, progressLog := &r.Chain.GetCommitted().Header, rate.Sometimes{Interval: progressLogInterval}
+	isRedundant, copyCount := true, r.recovery.CountCopiesAt(imported.Height)
 	for {
-		next, err := r.findContinuation(imported)
+		next, err := r.findContinuation(imported, copyCount)
 		if errors.Is(err, coldstore.ErrNotListed) {
-			var hasLaterName bool
-			if hasLaterName, err = r.recovery.HasNameAbove(imported.Height); hasLaterName { // The archive has grown, or has a hole.
-				next, err = r.findContinuation(imported)
-			}
+			next, err = r.findLateContinuation(imported, copyCount)
 		}
 		if err != nil {
 			return err
@@ -50,71 +34,30 @@ func (r *restorer) replayBlocks() error {
 			if imported.Height > r.getHeight() {
 				r.addWarning("the blocks up to height %d are final, but only a peer has their certificate", imported.Height)
 			}
-			return nil
+			return r.checkRestarts(imported)
 		}
 		progressLog.Do(func() { r.Logger.Info("executing blocks", "height", imported.Height+1) })
 		if err := r.applyContinuation(next); err != nil {
 			return err
 		}
-		imported, isRedundant = next.getLastHeader(), isRedundant && next.isRedundant
-		if isRedundant && r.getHeight() > keptBlocks {
+		imported, copyCount = next.getLastHeader(), next.copyCount
+		if isRedundant = isRedundant && copyCount >= coldstore.RequiredCopies; isRedundant && r.getHeight() > keptBlocks {
 			r.recovery.Release(r.getHeight() - keptBlocks)
 		}
 	}
 }
 
-// findContinuation returns nil if the archive has only abandoned blocks after parent. Of two branches it selects the one after a
-// restart ceremony, and of one branch the shorter segment, since a ceremony may continue from its end.
-func (r *restorer) findContinuation(parent *protocol.Header) (selected *continuation, _ error) {
-	document := &r.Chain.GetCommitted().Committee.Document
-	var children []*continuation
-	var otherView uint64 // The highest that a segment of another branch claims.
-	if _, err := r.recovery.ReadSegments(parent.Height+1, func(loaded *coldstore.Segment) error {
-		blocks := loaded.Blocks[parent.Height+1-loaded.Blocks[0].Header.Height:]
-		if blocks[0].Header.ParentHash != protocol.HashValue(parent) {
-			otherView = max(otherView, loaded.Proofs[len(loaded.Proofs)-1].Certified.Certificate.Vote.View)
-			return nil
-		}
-		child := &continuation{isRedundant: loaded.IsRedundant}
-		for _, proof := range loaded.Proofs {
-			header, _ := proof.VerifyInclusion() // The Recovery has checked it.
-			if header.Height > parent.Height && header.Epoch == document.Epoch {
-				if err := proof.Certified.Verify(parent.Network, document); err != nil {
-					return err
-				}
-				child.blocks, child.proofs = blocks[:header.Height-parent.Height], append(child.proofs, proof)
-			}
-		}
-		if child.proofs == nil {
-			return fmt.Errorf("%w: none is of epoch %d", protocol.ErrInvalidCertificate, document.Epoch)
-		}
-		children = append(children, child)
-		return nil
-	}); err != nil {
+// findLateContinuation returns nil unless the archive has grown since its listing. It fails if the archive has a hole.
+func (r *restorer) findLateContinuation(parent *protocol.Header, copyCount int) (*continuation, error) {
+	laterCount, err := r.recovery.CountCopiesAbove(parent.Height)
+	if err != nil || laterCount == 0 {
 		return nil, err
 	}
-	if tip := r.Chain.Tip(); children == nil && (tip == nil || !ceremony.IsRestartBetween(otherView, tip.Certificate.Vote.View)) {
-		return nil, fmt.Errorf("the archive continues another branch at height %d; restore into an empty data directory, "+
-			"without the markers of this branch's snapshots", parent.Height+1)
+	next, err := r.findContinuation(parent, copyCount)
+	if errors.Is(err, coldstore.ErrNotListed) {
+		return nil, r.reportEnd(coldstore.Rejection{CopyCount: laterCount, Err: fmt.Errorf("%w, but it lists later ones", err)}, copyCount)
 	}
-	for _, child := range children {
-		if selected == nil {
-			selected = child
-			continue
-		}
-		commonCount := min(len(child.blocks), len(selected.blocks))
-		switch {
-		case child.blocks[commonCount-1].Header == selected.blocks[commonCount-1].Header:
-			if len(child.blocks) < len(selected.blocks) {
-				selected = child
-			}
-		case ceremony.IsRestartBetween(selected.getView(), child.getView()):
-			selected = child
-		case !ceremony.IsRestartBetween(child.getView(), selected.getView()):
-			return nil, fmt.Errorf("the archive holds two certified histories after height %d, so the shard has forked", parent.Height)
-		}
-	}
-	return selected, nil
+	return next, err
 }
 
 // applyContinuation imports all blocks, and commits those up to the last own certificate.

@@ -52,12 +52,15 @@ type restorer struct {
 	ctx      context.Context
 	recovery *coldstore.Recovery
 	result   Result
+	restarts []*restart // In ascending order of view.
 }
 
 // Run advances config.Chain to the newest block that the archive certifies, and syncs it.
 func Run(ctx context.Context, config Config) (*Result, error) {
 	r := &restorer{Config: config, ctx: ctx, recovery: config.Archive.NewRecovery(), result: Result{Warnings: []string{}}}
-	steps := []func() error{r.recordArchiveStart, r.installSnapshot, r.restoreHashes, r.replayBlocks, r.Chain.Sync, r.checkTip}
+	steps := []func() error{
+		r.recordArchiveStart, r.listRestarts, r.installSnapshot, r.restoreHashes, r.replayBlocks, r.Chain.Sync, r.checkTip,
+	}
 	for _, step := range steps {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("the data directory is at height %d: %w", r.getHeight(), err)
@@ -75,7 +78,9 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 func (r *restorer) getHeight() uint64 { return r.Chain.GetCommitted().Header.Height }
 
 func (r *restorer) addWarning(format string, arguments ...any) {
-	r.result.Warnings = append(r.result.Warnings, fmt.Sprintf(format, arguments...))
+	if warning := fmt.Sprintf(format, arguments...); !slices.Contains(r.result.Warnings, warning) {
+		r.result.Warnings = append(r.result.Warnings, warning)
+	}
 }
 
 // recordArchiveStart keeps the node from taking the blocks that the restore deletes for expired ones.
@@ -101,6 +106,10 @@ func (r *restorer) installSnapshot() error {
 			continue
 		}
 		for attempt := range snapshot.CountCopies() {
+			if r.isSnapshotReverted(&snapshot, attempt) {
+				r.Logger.Info("skipping a snapshot that a restart ceremony has reverted", "height", snapshot.Height)
+				continue
+			}
 			r.Logger.Info("downloading a snapshot", "height", snapshot.Height)
 			err := r.downloadSnapshot(&snapshot, attempt)
 			if err == nil {

@@ -181,6 +181,7 @@ func (a *Archiver) Run(ctx context.Context) {
 			}
 		})
 	}
+	tasks.Go(func() { a.writeRestarts(ctx) })
 	if a.config.ExportSnapshot != nil {
 		tasks.Go(func() { a.writeSnapshots(ctx) })
 	}

@@ -37,8 +37,8 @@ type Recovery struct {
 type Segment struct {
 	Blocks []*protocol.Block
 	// Proofs ascend, and prove each closing header and the last one under certificates of the same epoch, which are not verified.
-	Proofs      []protocol.HeaderProof
-	IsRedundant bool // RequiredCopies list it.
+	Proofs    []protocol.HeaderProof
+	CopyCount int // Of the copies that list its name.
 }
 
 // prefetcher runs each read once, on its own goroutine.
@@ -216,46 +216,54 @@ func (r *Recovery) ReadAncestors(height uint64, hash protocol.Hash) ([]protocol.
 	return nil, errors.Join(failures...)
 }
 
-// ReadSegments returns, for each name that contains height, the first copy that verify accepts. It fails if a name has none, because
-// that name may be of the shard's branch.
-func (r *Recovery) ReadSegments(height uint64, verify func(*Segment) error) (accepted []*Segment, _ error) {
+// Rejection is a name of which no copy is valid.
+type Rejection struct {
+	CopyCount int
+	Err       error
+}
+
+// ReadSegments passes verify the copies of each name that contains height, until it accepts one.
+func (r *Recovery) ReadSegments(height uint64, verify func(*Segment) error) (rejections []Rejection, _ error) {
 	containing, _, above, err := r.findClaims(height)
 	if err != nil {
 		return nil, err
 	}
+	blocks := r.archive.blocks
+	for _, claimed := range slices.Concat(containing[:1], above[:min(len(above), prefetchedSegments)]) {
+		r.startSegmentRead(claimed, objectID{claimed.copies.listIndexes()[0], blocks.formatName(claimed)})
+	}
 	for _, claimed := range containing {
-		var failures []error
-		for _, copyIndex := range claimed.copies.listIndexes() {
-			wait := r.startSegmentRead(claimed, copyIndex)
-			for _, next := range above[:min(len(above), prefetchedSegments)] {
-				r.startSegmentRead(next, next.copies.listIndexes()[0])
-			}
-			loaded, err := wait()
-			if err == nil {
-				if err = verify(loaded); err == nil {
-					accepted, failures = append(accepted, loaded), nil
-					break
-				}
-				err = fmt.Errorf("%s/%s: %w", r.archive.config.Copies[copyIndex], r.archive.blocks.formatName(claimed), err)
-			}
-			failures = append(failures, err)
-		}
-		if failures != nil {
-			return nil, fmt.Errorf("%w of the block at height %d: %w", ErrUnavailable, height, errors.Join(failures...))
+		if _, err := r.readAnyCopy(claimed, blocks.formatName(claimed), verify); err != nil {
+			rejections = append(rejections, Rejection{CopyCount: claimed.copies.countCopies(), Err: err})
 		}
 	}
-	return accepted, nil
+	return rejections, nil
 }
 
-func (r *Recovery) startSegmentRead(claimed claim, copyIndex int) func() (*Segment, error) {
-	return r.segments.startRead(objectID{copyIndex, r.archive.blocks.formatName(claimed)}, func(source *object) (*Segment, error) {
+func (r *Recovery) readAnyCopy(claimed claim, name string, verify func(*Segment) error) (*Segment, error) {
+	var failures []error
+	for _, copyIndex := range claimed.copies.listIndexes() {
+		loaded, err := r.startSegmentRead(claimed, objectID{copyIndex, name})()
+		if err == nil {
+			if err = verify(loaded); err == nil {
+				return loaded, nil
+			}
+			err = fmt.Errorf("%s/%s: %w", r.archive.config.Copies[copyIndex], name, err)
+		}
+		failures = append(failures, err)
+	}
+	return nil, errors.Join(failures...)
+}
+
+func (r *Recovery) startSegmentRead(claimed claim, id objectID) func() (*Segment, error) {
+	return r.segments.startRead(id, func(source *object) (*Segment, error) {
 		proved, err := decodeProvedHeaders(claimed.segment, source)
 		switch {
 		case err != nil:
 			return nil, err
 		case len(proved.proofs) == 0:
 			return nil, errors.New("it has no certificate, as before format version 5, so only a later snapshot can restore a node")
-		case newBranchID(protocol.HashValue(&proved.headers[len(proved.headers)-1])) != claimed.branch:
+		case claimed.hasBranch && newBranchID(protocol.HashValue(&proved.headers[len(proved.headers)-1])) != claimed.branch:
 			return nil, fmt.Errorf("%w: its last header is not that of its name", errInvalid)
 		}
 		if err = proved.checkProofs(); err == nil {
@@ -265,25 +273,38 @@ func (r *Recovery) startSegmentRead(claimed claim, copyIndex int) func() (*Segme
 			return nil, err
 		}
 		blocks, err := decodeBlocks(proved.headers, source)
-		return &Segment{Blocks: blocks, Proofs: proved.proofs, IsRedundant: claimed.copies.countCopies() >= RequiredCopies}, err
+		return &Segment{Blocks: blocks, Proofs: proved.proofs, CopyCount: claimed.copies.countCopies()}, err
 	})
 }
 
-// HasNameAbove reports whether a copy lists an object of blocks that begins above height. Later reads list the copies
+// CountCopiesAt returns the number of copies that list an object of blocks with height.
+func (r *Recovery) CountCopiesAt(height uint64) int {
+	containing, _, _, _ := r.findClaims(height) // It is empty after an error.
+	var listing copySet
+	for _, claimed := range containing {
+		listing |= claimed.copies
+	}
+	return listing.countCopies()
+}
+
+// CountCopiesAbove returns the number of copies that list an object of blocks that begins above height. Later reads list the copies
 // again, which running nodes may have extended.
-func (r *Recovery) HasNameAbove(height uint64) (bool, error) {
+func (r *Recovery) CountCopiesAbove(height uint64) (int, error) {
 	r.directories.Purge()
 	blocks := r.archive.blocks
 	names, failures := r.archive.listNames(blocks.prefix, blocks.formatName(claim{segment: segment{Begin: height + 1}}))
-	for name := range names {
+	var listing copySet
+	for name, copies := range names {
 		if _, isValid := blocks.parseName(name); isValid {
-			return true, nil
+			listing |= copies
 		}
 	}
-	if slices.ContainsFunc(failures, func(err error) bool { return errors.Is(err, errTooManyNames) }) {
-		return true, nil
+	for index, err := range failures {
+		if errors.Is(err, errTooManyNames) {
+			listing, failures[index] = listing|1<<index, nil
+		}
 	}
-	return false, r.recordFailures(failures)
+	return listing.countCopies(), r.recordFailures(failures)
 }
 
 // Release lets the chain delete the blocks below height.
