@@ -43,7 +43,7 @@ test-external: web/node_modules
 	$(WITH_TOOLS) go test -timeout 30m -tags external -run '^TestExternal' ./...
 	go -C benchmarks/cometbft test ./...
 
-# The expected failures of the README's known issues. Their outcomes are printed, and do not fail the target.
+# The expected failures of docs/known-issues.md. Their outcomes are printed, and do not fail the target.
 known-issues: web/node_modules
 	scripts/fetch-tools chromium
 	$(WITH_TOOLS) scripts/run-known-issues
