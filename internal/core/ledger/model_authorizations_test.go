@@ -326,6 +326,12 @@ func (m *modelMachine) drawAuthorization(t *rapid.T) modelAuthorization {
 func (m *modelMachine) drawPayerOperation(
 	t *rapid.T, sender protocol.Address, blockTime protocol.Timestamp,
 ) (protocol.Operation, protocol.Address) {
+	frozen := m.models[len(m.models)-1].listOpen(func(open *modelAuthorization) bool { return open.created.IsPayerFrozen })
+	if len(frozen) > 0 && rapid.Bool().Draw(t, "unfreezes") {
+		return m.drawResolution(t, protocol.ActionUnfreeze, frozen[0].created.Payer), sender
+	} else if len(m.authorized) > 0 && rapid.IntRange(0, 7).Draw(t, "freezes") == 7 {
+		return m.drawResolution(t, protocol.ActionFreeze, m.drawAuthorization(t).created.Payer), sender
+	}
 	if len(m.authorized) == 0 || rapid.IntRange(0, 3).Draw(t, "releases") < 3 {
 		return m.drawTerms(t, blockTime), sender
 	}
@@ -379,7 +385,7 @@ func (m *modelMachine) drawAuthorizationTransaction(t *rapid.T, blockTime protoc
 	} else {
 		operation, sender := m.drawPayerOperation(t, m.drawAccount(t, 0).Address, blockTime)
 		account, _ := m.state.GetAccount(sender)
-		if account.Controls.HasQuorum() && rapid.Bool().Draw(t, "is order") {
+		if account.Controls.HasQuorum() && operation.Kind != protocol.KindResolution && rapid.Bool().Draw(t, "is order") {
 			order := &protocol.Order{OrderContent: protocol.OrderContent{
 				Network: m.network.ID, Account: sender, Nonce: account.Controls.OrderCount + 1, ValidUntil: blockTime,
 			}}

@@ -20,6 +20,9 @@ import (
 // openHoldCount is the number of holds that wait for their captures, which come in random order.
 const openHoldCount = 50_000
 
+// holdBatchTransactions keeps a batch within mempool.MaxBatchCost.
+const holdBatchTransactions = 512
+
 // buildHoldLoad returns keyed holds of random wallets, and for each a smaller final capture by a firm, which a Zipf law selects. A
 // capture names the slot of its hold, so all batches have one gateway, and a state executes them beforehand in that order.
 func buildHoldLoad(b *testing.B) *capacityLoad {
@@ -38,11 +41,11 @@ func buildHoldLoad(b *testing.B) *capacityLoad {
 	var open []openHold
 	load, state := &capacityLoad{network: network, gateways: map[protocol.Hash]int{}}, network.NewState(b, 0)
 	random, validUntil := rand.New(rand.NewPCG(1, 1)), network.Genesis.Time.Add(time.Hour)
-	for range *capacityTransfers / capacityBatchTransfers {
-		contents, firms := make([]protocol.TransactionContent, capacityBatchTransfers), []*ledgertest.Account{}
+	for range *capacityTransfers / holdBatchTransactions {
+		contents, firms := make([]protocol.TransactionContent, holdBatchTransactions), []*ledgertest.Account{}
 		for position := range contents {
 			content, reference := &contents[position], binary.BigEndian.AppendUint64(make([]byte, 8, 16), random.Uint64())
-			if position%2 == 1 && len(open) >= openHoldCount-capacityBatchTransfers {
+			if position%2 == 1 && len(open) >= openHoldCount-holdBatchTransactions {
 				drawn := &open[random.IntN(len(open))]
 				capture := protocol.Capture{Authorization: drawn.id, IsFinal: true, Legs: []protocol.CaptureLeg{
 					{Recipient: drawn.firm.Address, Amount: 2 + random.Uint64N(50_000), Reference: reference},
