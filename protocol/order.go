@@ -55,7 +55,7 @@ func (o *OrderContent) Validate(network NetworkID, shardCount int) error {
 	if o.Kind == KindResolution || o.Kind == KindImport || o.Kind == KindOrder {
 		return fmt.Errorf("%w: an order cannot be of kind %s", ErrInvalidPayload, o.Kind)
 	}
-	return new(o.BuildContent()).validateFields(network, shardCount, KindCapture)
+	return new(o.BuildContent()).validateFields(nil, network, shardCount, KindCapture)
 }
 
 // AffectsOnlyKeys reports whether o changes nothing but the account's keys and its count of orders.

@@ -68,7 +68,12 @@ func (*emptyPayload) Code(*codec.Codec) {}
 // DecodePayload returns the payload of a transaction other than a transfer: *AccountKeys, *Resolution,
 // *KeyProof, *KeyChange, *Order, *QuorumSettings, *AuthorizationTerms, *AuthorizationID, *Capture, or a node key as *PublicKey.
 // Errors wrap ErrInvalidPayload.
-func (t *TransactionContent) DecodePayload() (codec.Value, error) {
+func (t *TransactionContent) DecodePayload() (codec.Value, error) { return t.decodePayloadInto(nil) }
+
+func (t *TransactionContent) decodePayloadInto(buffer *PayloadBuffer) (codec.Value, error) {
+	if buffer == nil {
+		buffer = new(PayloadBuffer)
+	}
 	var payload codec.Value
 	switch t.Kind {
 	case KindSetAccountKeys:
@@ -80,11 +85,11 @@ func (t *TransactionContent) DecodePayload() (codec.Value, error) {
 	case KindSetQuorum:
 		payload = new(QuorumSettings)
 	case KindAuthorize:
-		payload = new(AuthorizationTerms)
+		payload = &buffer.Terms
 	case KindRelease:
 		payload = new(AuthorizationID)
 	case KindCapture:
-		payload = new(Capture)
+		payload = &buffer.Capture
 	case KindRegister:
 		payload = new(KeyProof)
 	case KindChangeValidatorKeys:
@@ -96,17 +101,17 @@ func (t *TransactionContent) DecodePayload() (codec.Value, error) {
 	default:
 		return nil, fmt.Errorf("%w: transaction kind %s has no structured payload", ErrInvalidPayload, t.Kind)
 	}
-	if err := codec.Decode(t.Payload, payload); err != nil {
+	if err := buffer.decoder.DecodeValue(t.Payload, payload); err != nil {
 		return nil, fmt.Errorf("%w of kind %s: %w", ErrInvalidPayload, t.Kind, err)
 	}
 	return payload, nil
 }
 
-func (t *TransactionContent) validateOperation(shardCount int) error {
+func (t *TransactionContent) validateOperation(buffer *PayloadBuffer, shardCount int) error {
 	if len(t.Payload) > MaxPayloadBytes {
 		return fmt.Errorf("%w: %d bytes, the limit is %d", ErrInvalidPayload, len(t.Payload), MaxPayloadBytes)
 	}
-	payload, err := t.DecodePayload()
+	payload, err := t.decodePayloadInto(buffer)
 	if err != nil {
 		return err
 	}

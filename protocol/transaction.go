@@ -112,10 +112,22 @@ func (t *TransactionContent) Code(c *codec.Codec) {
 
 // Validate checks everything that depends on neither state, time nor the signature.
 func (t *TransactionContent) Validate(network NetworkID, shardCount int) error {
-	return t.substituteTestKind().validateFields(network, shardCount, KindSetQuorum)
+	return t.ValidateInto(nil, network, shardCount)
 }
 
-func (t *TransactionContent) validateFields(network NetworkID, shardCount int, excludedKind TransactionKind) error {
+// PayloadBuffer is the memory in which ValidateInto decodes the payloads of KindAuthorize and KindCapture.
+type PayloadBuffer struct {
+	Terms   AuthorizationTerms
+	Capture Capture
+	decoder codec.Codec
+}
+
+// ValidateInto is Validate for a hot loop. buffer can be nil, and otherwise keeps the decoded payload.
+func (t *TransactionContent) ValidateInto(buffer *PayloadBuffer, network NetworkID, shardCount int) error {
+	return t.substituteTestKind().validateFields(buffer, network, shardCount, KindSetQuorum)
+}
+
+func (t *TransactionContent) validateFields(buffer *PayloadBuffer, network NetworkID, shardCount int, excludedKind TransactionKind) error {
 	switch {
 	case t.Network != network:
 		return fmt.Errorf("%w: transaction is for %s, expected %s", ErrWrongNetwork, t.Network, network)
@@ -136,7 +148,7 @@ func (t *TransactionContent) validateFields(network NetworkID, shardCount int, e
 	case !t.Kind.hasAmount() && t.Amount != 0 && t.Kind != KindAuthorize:
 		return fmt.Errorf("%w %d: expected 0 for kind %s", ErrInvalidAmount, t.Amount, t.Kind)
 	case !t.Kind.HasReference():
-		return t.validateOperation(shardCount)
+		return t.validateOperation(buffer, shardCount)
 	case len(t.Payload) > MaxReferenceBytes:
 		return fmt.Errorf("%w: reference has %d bytes, the limit is %d", ErrInvalidPayload, len(t.Payload), MaxReferenceBytes)
 	}

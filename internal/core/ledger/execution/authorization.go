@@ -79,7 +79,13 @@ func (a *authorizer) validateContent(content *protocol.TransactionContent) error
 	if err := checkTestKind(a.rules, content.Kind); err != nil {
 		return err
 	}
-	return content.Validate(a.parent.Header.Network, len(a.parent.Channels))
+	if content.Kind != protocol.KindAuthorize && content.Kind != protocol.KindCapture {
+		return content.Validate(a.parent.Header.Network, len(a.parent.Channels))
+	}
+	if a.capture == nil {
+		a.capture = new(checkedCapture)
+	}
+	return content.ValidateInto(&a.capture.payload, a.parent.Header.Network, len(a.parent.Channels))
 }
 
 // checkReplay returns an error unless the payment key of transaction, or without one its nonce, is known to be unused.

@@ -32,21 +32,19 @@ var (
 
 // checkedCapture is a capture that can execute.
 type checkedCapture struct {
-	protocol.Capture
-	open       openAuthorization
-	payerIndex uint32
-	stored     protocol.Authorization // That of open.
-	decoder    codec.Codec
+	*protocol.Capture // In payload.
+	payload           protocol.PayloadBuffer
+	open              openAuthorization
+	payerIndex        uint32
+	stored            protocol.Authorization // That of open.
+	decoder           codec.Codec
 }
 
 // authorizeCapture is authorizeTransaction for a valid KindCapture of this shard. It sets a.capture. Nobody would pay the fee of a
 // rejection, so every cause skips the transaction, and leaves its number unused.
 func (a *authorizer) authorizeCapture(transaction *protocol.Transaction) error {
-	if a.capture == nil {
-		a.capture = new(checkedCapture)
-	}
 	capture, slotNonce := a.capture, uint64(0)
-	_ = capture.decoder.DecodeValue(transaction.Payload, &capture.Capture) // Validate has decoded the same bytes.
+	capture.Capture = &capture.payload.Capture // validateContent has decoded it.
 	if index, isFound := a.accounts.FindAccount(&transaction.Sender); isFound {
 		slotNonce = a.accounts.GetRecord(index).HighestNonce
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
 	"github.com/nalora/nalora/internal/core/ledger/parallel"
-	"github.com/nalora/nalora/internal/core/ledger/prefetch"
 	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
 	"github.com/nalora/nalora/internal/core/ledger/staking"
 	"github.com/nalora/nalora/protocol"
@@ -38,7 +37,7 @@ type execution struct {
 	captureLegCount    int
 	frozen             frozenPayers
 	// The remaining fields are memory that each authorization reuses.
-	prefetchedAddresses [2 * prefetch.BatchSize]protocol.Address
+	prefetchedAddresses [2 * authorizationBatchSize]protocol.Address
 	attachmentBuffer    []byte
 	authorization       protocol.Authorization
 	coder               codec.Codec
@@ -70,6 +69,7 @@ func (x *Executor) newExecution(parent *Version, blockTime protocol.Timestamp, c
 	}
 	x.receipts.beginBlock(x.accounts, blockTime, candidates, coreCount)
 	x.transactionIDs = x.transactionIDs[:0]
+	x.slots.BeginRound(x.accounts)
 	return &execution{
 		Executor: x, staking: parent.newTransition(rules), rules: rules, parent: parent, version: version, coreCount: coreCount,
 		maxCoreCount: maxCoreCount,
@@ -114,6 +114,7 @@ func (e *execution) extendRound(itemCount int) {
 	if e.roundItemCount > 0 && e.roundItemCount+itemCount > e.accounts.GetRoundLength() {
 		e.receipts.hashRemaining()
 		e.accounts.FinishEarlyRound(e.coreCount)
+		e.slots.BeginRound(e.accounts)
 		e.roundItemCount = 0
 	}
 	e.roundItemCount += itemCount

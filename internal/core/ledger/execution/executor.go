@@ -6,6 +6,7 @@ import (
 
 	"github.com/nalora/nalora/internal/core/ledger/accounts"
 	"github.com/nalora/nalora/internal/core/ledger/recentkeys"
+	"github.com/nalora/nalora/internal/core/ledger/slotindex"
 	"github.com/nalora/nalora/internal/core/ledger/staking"
 	"github.com/nalora/nalora/protocol"
 )
@@ -20,6 +21,7 @@ type Executor struct {
 	receipts  receiptLog
 	lookahead lookahead
 	outbox    outboxLog
+	slots     slotindex.Index
 	// transactionIDs holds the concatenated IDs of the executed transactions, so that no later pass reads the transactions.
 	transactionIDs []byte
 	effects        []effect // Of the executing transaction.

@@ -54,7 +54,7 @@ func (e *execution) applyAuthorize(transaction *protocol.Transaction, debit *pro
 	if created.ExpiresAt <= blockTime || created.ExpiresAt > blockTime.Add(created.GetMaxLifetime()) {
 		return protocol.ReasonAuthorizationExpiry
 	}
-	slot, isFound := slotindex.FindFreeSlot(e.accounts)
+	slot, isFound := e.slots.FindFreeSlot()
 	reserveAddress := protocol.ComputeReserveAddress(created.Payer)
 	if !isFound || protocol.Reserve(e.accounts.ReadAttachment(&reserveAddress)).CountSlots() >= protocol.MaxOpenAuthorizations {
 		return protocol.ReasonAuthorizationLimit
@@ -71,7 +71,7 @@ func (e *execution) applyAuthorize(transaction *protocol.Transaction, debit *pro
 	debit.OutboxIndex = id.GetPosition()
 	e.storeAuthorization(slotIndex, created)
 	e.modifyReserve(reserveAddress).InsertSlot(slot, created.GetHeldAmount())
-	slotindex.SetEntry(e.accounts, slot, slotindex.Entry{IsFull: true, ExpiresAt: created.ExpiresAt})
+	e.slots.SetEntry(slot, slotindex.Entry{IsFull: true, ExpiresAt: created.ExpiresAt})
 	return protocol.ReasonNone
 }
 
@@ -116,13 +116,13 @@ func (e *execution) freeSlot(open *openAuthorization, reserve *protocol.Reserve)
 	voided := protocol.NonceRange{First: slot.HighestNonce + 1, Last: open.id.GetClosingNonce()}
 	slot.HighestNonce = voided.Last
 	e.receipts.appendReceipt(open.slotIndex, protocol.ReceiptVoid).Voided = protocol.NonceRanges{voided}
-	slotindex.SetEntry(e.accounts, open.id.Slot, slotindex.Entry{IsFull: open.id.Generation+1 == protocol.MaxSlotGenerations})
+	e.slots.SetEntry(open.id.Slot, slotindex.Entry{IsFull: open.id.Generation+1 == protocol.MaxSlotGenerations})
 }
 
 // expireAuthorizations closes the earliest of the authorizations that have expired. No capture of the others can execute meanwhile.
 func (e *execution) expireAuthorizations() {
 	for count := 0; count < protocol.MaxBlockExpiries && e.rules.AcceptsAuthorizations; count++ {
-		slot, isFound := slotindex.FindExpiredSlot(e.accounts, e.version.Header.Time)
+		slot, isFound := e.slots.FindExpiredSlot(e.version.Header.Time)
 		if !isFound {
 			return
 		}

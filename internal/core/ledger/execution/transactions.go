@@ -49,7 +49,10 @@ func (e *execution) executeRound(candidates []*protocol.Transaction, candidateCo
 	for position, transaction := range candidates {
 		if position%prefetch.BatchSize == 0 {
 			e.prefetchTransactions(candidates, position)
-			e.prefetchAuthorizations(selectBatch(candidates, position, 0), e.lookahead.parties[2*position:])
+		}
+		if position%authorizationBatchSize == 0 {
+			batch := candidates[position:min(position+authorizationBatchSize, len(candidates))]
+			e.prefetchAuthorizations(batch, e.lookahead.parties[2*position:])
 		}
 		e.applyHints(transaction, position)
 		if transaction.Kind == protocol.KindOrder && !hasVerifiedOrders {

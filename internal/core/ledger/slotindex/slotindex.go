@@ -6,6 +6,7 @@ package slotindex
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 
 	"github.com/nalora/nalora/internal/core/ledger/accounts"
@@ -19,6 +20,7 @@ const (
 	maskBytes  = childCount / 8
 	nodeBytes  = 4 + maskBytes + 8*childCount
 	fullMask   = 1<<childCount - 1
+	cacheBits  = 12
 	// nodeTag starts each node and its address.
 	nodeTag = "NAI\x01"
 )
@@ -53,36 +55,73 @@ func (n *node) setEntry(child uint32, entry Entry) {
 	binary.BigEndian.PutUint64(n[len(nodeTag)+maskBytes+8*int(child):], uint64(entry.ExpiresAt))
 }
 
-// findEarliest returns the lowest child with the earliest expiry. An expiry of 0 wraps around to the latest.
-func (n *node) findEarliest() (earliest uint32) {
-	lowest := uint64(n.getExpiry(0) - 1)
-	for child := uint32(1); child < childCount; child++ {
-		if expiry := uint64(n.getExpiry(child) - 1); expiry < lowest {
-			earliest, lowest = child, expiry
-		}
+// summarize returns the entry of n in its parent. An expiry of 0 wraps around to the latest.
+func (n *node) summarize() Entry {
+	earliest := uint64(math.MaxUint64)
+	for child := range uint32(childCount) {
+		earliest = min(earliest, uint64(n.getExpiry(child)-1))
 	}
-	return earliest
+	return Entry{IsFull: n.getMask() == fullMask, ExpiresAt: protocol.Timestamp(earliest + 1)}
 }
 
-// computeAddress returns the address of the node at level whose slots start with prefix. Finding a key for it needs a preimage.
-func computeAddress(table *accounts.Table, level, prefix uint32) protocol.Address {
-	address := protocol.Address{Shard: table.Shard}
-	binary.LittleEndian.PutUint32(address.KeyHash[:], prefix<<3|level)
+// nodeKey is the level of a node in the lowest three bits, and above them the prefix of its slots.
+type nodeKey uint32
+
+func newNodeKey(level, prefix uint32) nodeKey { return nodeKey(prefix<<3 | level) }
+
+// cachedNode points to the attachment of a node's record.
+type cachedNode struct {
+	node       *node
+	round      uint64
+	key        nodeKey
+	isWritable bool
+}
+
+// Index caches the nodes that one round of a block has used, because finding a record costs more than updating its node.
+type Index struct {
+	table *accounts.Table
+	round uint64
+	cache [1 << cacheBits]cachedNode
+}
+
+// BeginRound must precede the first use in a block, and follow each accounts.Table.FinishEarlyRound.
+func (x *Index) BeginRound(table *accounts.Table) { x.table, x.round = table, x.round+1 }
+
+// computeAddress returns the address of a node. Finding a key for it needs a preimage.
+func (x *Index) computeAddress(key nodeKey) *protocol.Address {
+	address := &protocol.Address{Shard: x.table.Shard}
+	binary.LittleEndian.PutUint32(address.KeyHash[:], uint32(key))
 	copy(address.KeyHash[4:], nodeTag)
 	return address
 }
 
-func readNode(table *accounts.Table, level, prefix uint32) *node {
-	if attachment := table.ReadAttachment(new(computeAddress(table, level, prefix))); len(attachment) > 0 {
-		return (*node)(attachment)
+func (x *Index) loadNode(key nodeKey) *cachedNode {
+	const fibonacciMultiplier = 2654435769
+	cached := &x.cache[key*fibonacciMultiplier>>(32-cacheBits)]
+	if cached.round != x.round || cached.key != key {
+		*cached = cachedNode{node: &emptyNode, round: x.round, key: key}
+		if attachment := x.table.ReadAttachment(x.computeAddress(key)); len(attachment) > 0 {
+			cached.node = (*node)(attachment)
+		}
 	}
-	return &emptyNode
+	return cached
+}
+
+func (x *Index) modifyNode(cached *cachedNode) *node {
+	if !cached.isWritable {
+		attachment := x.table.ModifyAttachment(x.table.FindOrCreateAccount(x.computeAddress(cached.key)))
+		if len(*attachment) == 0 {
+			*attachment = append(make([]byte, 0, nodeBytes), nodeTag...)[:nodeBytes]
+		}
+		cached.node, cached.isWritable = (*node)(*attachment), true
+	}
+	return cached.node
 }
 
 // FindFreeSlot returns the lowest slot that is not full.
-func FindFreeSlot(table *accounts.Table) (slot uint32, isFound bool) {
+func (x *Index) FindFreeSlot() (slot uint32, isFound bool) {
 	for level := rootLevel; level >= 0; level-- {
-		mask := readNode(table, uint32(level), slot).getMask()
+		mask := x.loadNode(newNodeKey(uint32(level), slot)).node.getMask()
 		if mask == fullMask {
 			return 0, false
 		}
@@ -92,12 +131,15 @@ func FindFreeSlot(table *accounts.Table) (slot uint32, isFound bool) {
 }
 
 // FindExpiredSlot returns the lowest of the slots with the earliest expiry, if that is before blockTime.
-func FindExpiredSlot(table *accounts.Table, blockTime protocol.Timestamp) (slot uint32, isFound bool) {
+func (x *Index) FindExpiredSlot(blockTime protocol.Timestamp) (slot uint32, isFound bool) {
+	earliest := x.loadNode(newNodeKey(rootLevel, 0)).node.summarize().ExpiresAt
+	if earliest == 0 || earliest >= blockTime {
+		return 0, false
+	}
 	for level := rootLevel; level >= 0; level-- {
-		current := readNode(table, uint32(level), slot)
-		child := current.findEarliest()
-		if expiry := current.getExpiry(child); expiry == 0 || expiry >= blockTime {
-			return 0, false
+		current, child := x.loadNode(newNodeKey(uint32(level), slot)).node, uint32(0)
+		for child < childCount-1 && current.getExpiry(child) != earliest {
+			child++
 		}
 		slot = slot<<childBits | child
 	}
@@ -105,18 +147,14 @@ func FindExpiredSlot(table *accounts.Table, blockTime protocol.Timestamp) (slot 
 }
 
 // SetEntry records the state of slot in the executing block. It modifies only the nodes that change.
-func SetEntry(table *accounts.Table, slot uint32, entry Entry) {
+func (x *Index) SetEntry(slot uint32, entry Entry) {
 	for level := range uint32(rootLevel + 1) {
-		prefix, child := slot>>(childBits*(level+1)), slot>>(childBits*level)%childCount
-		if readNode(table, level, prefix).getEntry(child) == entry {
+		cached, child := x.loadNode(newNodeKey(level, slot>>(childBits*(level+1)))), slot>>(childBits*level)%childCount
+		if cached.node.getEntry(child) == entry {
 			return
 		}
-		attachment := table.ModifyAttachment(table.FindOrCreateAccount(new(computeAddress(table, level, prefix))))
-		if len(*attachment) == 0 {
-			*attachment = append(make([]byte, 0, nodeBytes), nodeTag...)[:nodeBytes]
-		}
-		modified := (*node)(*attachment)
+		modified := x.modifyNode(cached)
 		modified.setEntry(child, entry)
-		entry = Entry{IsFull: modified.getMask() == fullMask, ExpiresAt: modified.getExpiry(modified.findEarliest())}
+		entry = modified.summarize()
 	}
 }
