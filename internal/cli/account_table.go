@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nalora/nalora/internal/cli/wallet/iso20022"
+	"github.com/nalora/nalora/internal/sdk/iso20022"
 )
 
 func addAccountsFlag(command *cobra.Command, path *string) {

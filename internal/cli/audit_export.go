@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/internal/cli/operator/audit"
-	"github.com/nalora/nalora/internal/cli/wallet/statement"
+	"github.com/nalora/nalora/internal/sdk/statement"
 )
 
 type auditExportFlags struct {

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/nalora/nalora/internal/cli/wallet/spreadsheet"
+	"github.com/nalora/nalora/internal/sdk/spreadsheet"
 	"github.com/nalora/nalora/internal/storage/atomicfile"
 )
 

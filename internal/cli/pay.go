@@ -17,8 +17,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/cli/wallet/iso20022"
-	"github.com/nalora/nalora/internal/cli/wallet/payout"
+	"github.com/nalora/nalora/internal/sdk/iso20022"
+	"github.com/nalora/nalora/internal/sdk/payout"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 
-	"github.com/nalora/nalora/internal/cli/wallet/payout"
+	"github.com/nalora/nalora/internal/sdk/payout"
 	"github.com/nalora/nalora/internal/storage/atomicfile"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nalora/nalora/internal/cli/wallet/payout"
+	"github.com/nalora/nalora/internal/sdk/payout"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -15,7 +15,7 @@ func TestBankFilesPayAndReconcile(t *testing.T) {
 	network := user.startDevnet("--shards=2", "--validators=1", "--gateways=1", "--fee=5", "--currency=EUR", "--currency-decimals=2")
 	user.writeFile("accounts.csv", fmt.Sprintf("iban,address\nDE89370400440532013000,%s\nGB82WEST12345698765432,%s\nsupplier-7,%s\n",
 		user.readAddress(network.Wallet), user.createWallet("first.key", "0"), user.createWallet("second.key", "1")))
-	message, err := os.ReadFile("wallet/iso20022/testdata/pain.001.001.09.xml")
+	message, err := os.ReadFile("../sdk/iso20022/testdata/pain.001.001.09.xml")
 	require.NoError(t, err)
 	user.writeFile("erp.xml", string(message))
 	user.writeFile("copy.xml", string(message))

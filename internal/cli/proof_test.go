@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/internal/cli/wallet/jsonview"
+	"github.com/nalora/nalora/internal/sdk/jsonview"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )

@@ -14,10 +14,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/cli/wallet/iso20022"
-	"github.com/nalora/nalora/internal/cli/wallet/jsonview"
-	"github.com/nalora/nalora/internal/cli/wallet/spreadsheet"
-	"github.com/nalora/nalora/internal/cli/wallet/statement"
+	"github.com/nalora/nalora/internal/sdk/iso20022"
+	"github.com/nalora/nalora/internal/sdk/jsonview"
+	"github.com/nalora/nalora/internal/sdk/spreadsheet"
+	"github.com/nalora/nalora/internal/sdk/statement"
 	"github.com/nalora/nalora/protocol"
 )
 

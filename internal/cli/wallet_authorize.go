@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/cli/wallet/jsonview"
+	"github.com/nalora/nalora/internal/sdk/jsonview"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nalora/nalora/internal/cli/wallet/jsonview"
+	"github.com/nalora/nalora/internal/sdk/jsonview"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )

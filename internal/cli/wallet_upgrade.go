@@ -6,8 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/nalora/nalora/internal/cli/wallet/payout"
 	"github.com/nalora/nalora/internal/cli/wallet/proxy"
+	"github.com/nalora/nalora/internal/sdk/payout"
 )
 
 // importProxyKeys moves the idempotency keys that version 1 kept in the state directory to the ledger.

@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/cli/wallet/spreadsheet"
 	"github.com/nalora/nalora/internal/core/chain"
 	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/sdk/spreadsheet"
 	"github.com/nalora/nalora/internal/storage/atomicfile"
 	"github.com/nalora/nalora/protocol"
 )

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/nalora/nalora/internal/cli/wallet/spreadsheet"
+	"github.com/nalora/nalora/internal/sdk/spreadsheet"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"os"
 	"regexp"
 
-	"github.com/nalora/nalora/internal/cli/wallet/spreadsheet"
+	"github.com/nalora/nalora/internal/sdk/spreadsheet"
 	"github.com/nalora/nalora/protocol"
 )
 

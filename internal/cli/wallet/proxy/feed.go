@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/cli/wallet/statement"
+	"github.com/nalora/nalora/internal/sdk/statement"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/internal/cli/wallet/jsonview"
 	"github.com/nalora/nalora/internal/cli/wallet/webhook"
+	"github.com/nalora/nalora/internal/sdk/jsonview"
 )
 
 func TestSpecificationListsEveryRoute(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/nalora/nalora/internal/cli/wallet/jsonview"
+	"github.com/nalora/nalora/internal/sdk/jsonview"
 )
 
 // proofVerificationPattern is the one POST request that only reads, and whose body can be large.

@@ -13,8 +13,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/nalora/nalora/internal/cli/wallet/jsonview"
-	"github.com/nalora/nalora/internal/cli/wallet/statement"
+	"github.com/nalora/nalora/internal/sdk/jsonview"
+	"github.com/nalora/nalora/internal/sdk/statement"
 	"github.com/nalora/nalora/lightclient"
 )
 

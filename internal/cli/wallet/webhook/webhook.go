@@ -22,8 +22,8 @@ import (
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"github.com/nalora/nalora/client"
-	"github.com/nalora/nalora/internal/cli/wallet/jsonview"
 	"github.com/nalora/nalora/internal/sdk/failover"
+	"github.com/nalora/nalora/internal/sdk/jsonview"
 	"github.com/nalora/nalora/protocol"
 )
 

@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/nalora/nalora/internal/cli/wallet/spreadsheet"
+	"github.com/nalora/nalora/internal/sdk/spreadsheet"
 	"github.com/nalora/nalora/internal/verification/benchmark"
 )
 
