@@ -8,3 +8,32 @@
 4. What do a rolling restart and the loss of the largest validator cost at that rate?
 
 Questions 2 to 4 need one shard: 25 four-core validators, four eight-core gateways and eight eight-core load machines.
+
+## The first series: 1bb6b7f
+
+Each figure is **one run**. Times are in ms.
+
+**One core, quiet Zen 4.** At the union's peak p50 was 155 within the shard and 358 across. The leader received 1,784 messages and 3,937 packets a second, and was 6% idle. At 700,000/s the shard settled 86,650/s.
+A member then spent 6.9 µs per transfer in the node and 2.9 in the tunnel, and was 24% idle. Its largest items were signatures (1.1), the state tree (0.7), the collector (0.7) and receipts (0.7).
+
+**Four cores, Zen 3,** one shard, with 10,000 balance reads a second.
+
+| | The clients' mix | Half of the phones | No phones, saturated | The same without early proposals | Restarts, 4% phones |
+| --- | --- | --- | --- | --- | --- |
+| Accounts, and seconds | 12.5M, 40 | 1M, 15 | 1M, 15 | 1M, 15 | 12.5M, 72 |
+| Offered per second | 100,000 | 100,000 | 300,000 | 300,000 | 100,000 |
+| Settled; the limit is 1,739,000 | **19,766** | 98,143 | 151,127 | 162,857 | 89,241 |
+| p50 / p99; the limit is 36 | Collapsed | 266 / 840 | Saturated | Saturated | 600 / not drained |
+| Sent to proposed: p50 / p90 / p99 / last | 3,088 / 15,545 / 41,263 / 44,887 | 123 / 229 / 635 / 1,853 | | | 238 / 4,399 / 8,591 / 16,332 |
+| Proposed to final | 52 / 84 / 144 / 333 | 68 / 84 / 108 / 118 | 78 / 102 / 139 / 197 | 91 / 114 / 181 / 386 | 88 / 137 / 311 / 2,726 |
+| Final to verified | 989 / 7,505 / 31,573 / 43,263 | 70 / 126 / 235 / 936 | 124 / 207 / 925 / 3,038 | 135 / 219 / 319 / 1,642 | 140 / 364 / 1,448 / 11,148 |
+| A validator's machine, %: computing / disk / outside / idle | 14 / 5 / 3 / 75 | 30 / 4 / 4 / 58 | 41 / 6 / 6 / 44 | 42 / 5 / 6 / 42 | 33 / 6 / 5 / 54 |
+| A gateway's: computing / network / outside / idle | 61 / 5 / 18 / 9 | 46 / 4 / 17 / 31 | 47 / 3 / 15 / 31 | 45 / 3 / 15 / 32 | 48 / 4 / 17 / 27 |
+
+1. **The gateways are the first limit, and they fail badly.** With 30,000 phones a second, late datagram replies made phones open TLS connections, whose handshakes took the rest of the gateways' and the load's cores. The load also ran out of file descriptors.
+   With half of the phones a gateway used 4.1 cores: 1.05 to follow the shard, 1.0 for 2,500 balance reads a second, 0.8 for 700 TLS phones, 0.55 to check and upload batches, and 0.17 for 2,600 datagram phones.
+2. Without phones the validators saturate while 44% idle. Each gateway then uploads 255 to 290 MB/s through its tunnel, which may be the limit.
+3. Early proposals did not collapse here, and gained nothing.
+4. **Restarts fail the target.** The largest validator trailed by up to 17 s after an absence of 8 s. A plain restart left a validator or a gateway 5 to 7 s behind, so restarts 6 s apart overlapped, and gave a gap of 2.7 s.
+
+Two validators were not ready at the start of each run with 12.5 million accounts, after 70 s of setup. Both series cost 49 core-hours.
