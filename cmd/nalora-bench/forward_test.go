@@ -26,3 +26,13 @@ func TestGeneratedRetriesPayNothingTwice(t *testing.T) {
 	result, _ := runScenario(t, "duration=2s", "load.retry_share=0.5", "load.keyed_share=0.5")
 	assert.Equal(t, map[string]int{"settled": result.Submissions}, result.Results)
 }
+
+func TestGeneratedForwardsSettleBesideALightShard(t *testing.T) {
+	t.Parallel()
+	result, _ := runScenario(t, "duration=2s", "load.new_account_share=0.3", "load.forward_hops=2", "load.phone_share=0.3",
+		"load.processes=2", "load.party_shards=[0]", "network.light_stakes=[1]", "network.light_accounts=20", "require.same_shard_p99=1m")
+	assert.Len(t, result.Nodes, 4+1+2*2)
+	assert.Positive(t, result.Clients["forward"].CrossShard.Count)
+	assert.Equal(t, map[string]int{"settled": result.Submissions}, result.Results)
+	assert.Len(t, result.Requirements, 3)
+}

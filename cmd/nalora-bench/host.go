@@ -57,6 +57,8 @@ func newHostCommand() *cobra.Command {
 	addRequiredFlag(command, &options.DataDirectory, "data", "`DIRECTORY` for the nodes' disks")
 	command.Flags().StringVar(&options.HistoryPath, "history", "",
 		"the `FILE` from the history command, which a scenario with history_epochs requires")
+	command.Flags().StringVar(&options.CacheDirectory, "cache", "",
+		"`DIRECTORY` that keeps the genesis accounts, so that a later run does not derive their keys again")
 	command.Flags().StringVar(&options.JournalDirectory, "journal", "",
 		"`DIRECTORY` for commit logs and process events, if the data disk is under test (default: --data)")
 	return command

@@ -180,6 +180,15 @@ func TestPauseAndRestartOverrideAThrottle(t *testing.T) {
 	assert.Equal(t, map[string]int{"settled": result.Submissions}, result.Results)
 }
 
+func TestLeaderFaultKillsOneValidator(t *testing.T) {
+	t.Parallel()
+	result, _ := runScenario(t, "duration=3s", "network.epoch_duration=1h", `fault=[{at="1s", type="kill", shards=[1], leader=true}]`)
+	require.Len(t, result.Restarts, 1)
+	assert.Equal(t, 1, result.Restarts[0].Node.Shard)
+	assert.Empty(t, result.Stalls)
+	assert.Positive(t, result.Time.Bottlenecks[0].LeaderCount)
+}
+
 func TestReplacementByStaking(t *testing.T) {
 	t.Parallel()
 	result, _ := runScenario(t, "duration=7s", `fault=[{at="0s", type="replace", shards=[0], validators=[0, 1]}]`)
@@ -273,7 +282,7 @@ processes = ["validator-%[1]d-0", "validator-%[1]d-1", "validator-%[1]d-2", "val
 	for _, name := range []string{"host0", "host1"} {
 		hosts.Go(func() error {
 			return execute("host", "--name", name, "--start", start, "--history",
-				historyPath, "--pin=false", "--data", filepath.Join(directory, name))
+				historyPath, "--cache", filepath.Join(directory, "cache"), "--pin=false", "--data", filepath.Join(directory, name))
 		})
 	}
 	require.NoError(t, hosts.Wait())

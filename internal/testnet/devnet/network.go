@@ -84,6 +84,8 @@ type Network struct {
 	// HistorySlicesPath, if set before Write, names the output of WriteHistorySlices. Write then generates
 	// the history of only its nodes' shards.
 	HistorySlicesPath string
+	// CacheDirectory, if not empty, keeps the allocations of each shard for later networks with the same accounts.
+	CacheDirectory string
 	// HasArchive, if set before Place, gives all nodes an archive of two directories under Directory.
 	HasArchive bool
 	// PortConflicts has one error for each server that could not keep the port of its previous start.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,13 +40,17 @@ type Spec struct {
 	Seed             uint64    `toml:"seed"`
 	GenesisTime      time.Time `toml:"genesis_time"`
 	ShardCount       int       `toml:"shards"`
-	Stakes           []uint64  `toml:"stakes"` // One per validator, the same in every shard.
+	Stakes           []uint64  `toml:"stakes"` // One per validator, the same in every shard that is not light.
 	GatewaysPerShard int       `toml:"gateways_per_shard"`
 	AccountCount     int       `toml:"accounts"`
 	FirmCount        int       `toml:"firms"` // The accounts with the lowest indexes hold FirmBalance.
 	FirmBalance      uint64    `toml:"firm_balance"`
 	WalletBalance    uint64    `toml:"wallet_balance"`
 	Fee              uint64    `toml:"fee"`
+	// LightShards have LightStakes, and only those of their accounts whose indexes are below LightAccountCount.
+	LightShards       []int    `toml:"light_shards,omitempty"`
+	LightStakes       []uint64 `toml:"light_stakes,omitempty"`
+	LightAccountCount int      `toml:"light_accounts,omitempty"`
 	// Currency, RecentKeys and CanFreeze are the fields of protocol.Genesis.
 	Currency   protocol.Currency `toml:"currency,omitempty"`
 	RecentKeys uint64            `toml:"recent_keys,omitempty"`
@@ -87,7 +92,8 @@ func (s *Spec) Validate() error {
 func (s *Spec) validateIDs(key string, ids []ValidatorID, minGeneration int) error {
 	seenIDs := map[ValidatorID]bool{}
 	for _, id := range ids {
-		if int(id.Shard) >= s.ShardCount || id.Slot < 0 || id.Slot >= len(s.Stakes) || id.Generation < minGeneration || seenIDs[id] {
+		if int(id.Shard) >= s.ShardCount || id.Slot < 0 || id.Slot >= len(s.getStakes(id.Shard)) ||
+			id.Generation < minGeneration || seenIDs[id] {
 			return fmt.Errorf("%s has the repeated or out-of-range entry %+v", key, id)
 		}
 		seenIDs[id] = true
@@ -116,7 +122,7 @@ func (s *Spec) GetInitialBalance(index int) uint64 {
 
 // listValidators returns the genesis validators of shard and then its candidates.
 func (s *Spec) listValidators(shard protocol.ShardID) (ids []ValidatorID) {
-	for slot := range s.Stakes {
+	for slot := range s.getStakes(shard) {
 		ids = append(ids, ValidatorID{Shard: shard, Slot: slot})
 	}
 	for _, id := range s.Candidates {
@@ -129,7 +135,7 @@ func (s *Spec) listValidators(shard protocol.ShardID) (ids []ValidatorID) {
 
 // BuildAllocations returns the accounts of shard by ascending index, followed by the validators' owners.
 func (s *Spec) BuildAllocations(shard protocol.ShardID) protocol.Allocations {
-	allocations := make(protocol.Allocations, s.countAccountsBelow(shard, s.AccountCount))
+	allocations := make(protocol.Allocations, s.countAccounts(shard))
 	var tasks errgroup.Group
 	tasks.SetLimit(runtime.GOMAXPROCS(0))
 	for begin := 0; begin < len(allocations); begin += accountsPerTask {
@@ -146,6 +152,20 @@ func (s *Spec) BuildAllocations(shard protocol.ShardID) protocol.Allocations {
 	return append(allocations, s.buildOwnerAllocations(shard)...)
 }
 
+func (s *Spec) getStakes(shard protocol.ShardID) []uint64 {
+	if slices.Contains(s.LightShards, int(shard)) {
+		return s.LightStakes
+	}
+	return s.Stakes
+}
+
+func (s *Spec) countAccounts(shard protocol.ShardID) int {
+	if slices.Contains(s.LightShards, int(shard)) {
+		return s.countAccountsBelow(shard, s.LightAccountCount)
+	}
+	return s.countAccountsBelow(shard, s.AccountCount)
+}
+
 func (s *Spec) countAccountsBelow(shard protocol.ShardID, limit int) int {
 	return (limit + s.ShardCount - 1 - int(shard)) / s.ShardCount
 }
@@ -159,7 +179,7 @@ func (s *Spec) summarizeAllocations(shard protocol.ShardID) protocol.Allocations
 		return protocol.Allocation{Balance: math.MaxUint64}
 	}
 	firmCount := s.countAccountsBelow(shard, s.FirmCount)
-	walletCount := s.countAccountsBelow(shard, s.AccountCount) - firmCount
+	walletCount := s.countAccounts(shard) - firmCount
 	return append(s.buildOwnerAllocations(shard), multiply(firmCount, s.FirmBalance), multiply(walletCount, s.WalletBalance))
 }
 
@@ -167,7 +187,7 @@ func (s *Spec) buildOwnerAllocations(shard protocol.ShardID) (allocations protoc
 	for _, id := range s.listValidators(shard) {
 		owner := protocol.Allocation{Address: protocol.NewAddress(shard, s.DeriveKeys(id).Owner.PublicKey()), Balance: ownerReserve}
 		if id.Generation > 0 {
-			owner.Balance += s.Stakes[id.Slot]
+			owner.Balance += s.getStakes(shard)[id.Slot]
 		}
 		allocations = append(allocations, owner)
 	}
@@ -200,8 +220,8 @@ func (s *Spec) BuildGenesis() (*protocol.Genesis, map[protocol.ShardID]protocol.
 	derivedAllocations := map[protocol.ShardID]protocol.Allocations{}
 	for shard := range protocol.ShardID(s.ShardCount) {
 		var validators []protocol.GenesisValidator
-		generations := s.History.ListFirstGenerations(shard, len(s.Stakes))
-		for slot, stake := range s.Stakes {
+		generations := s.History.ListFirstGenerations(shard, len(s.getStakes(shard)))
+		for slot, stake := range s.getStakes(shard) {
 			keys := s.deriveHistoryKeys(shard, slot, generations[slot])
 			validators = append(validators, protocol.GenesisValidator{
 				Owner:        protocol.NewAddress(shard, keys.Owner.PublicKey()),

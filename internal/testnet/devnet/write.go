@@ -47,13 +47,31 @@ func (n *Network) Write(nodes []*Node) error {
 	for _, node := range nodes {
 		if !writtenShards[node.Shard] {
 			writtenShards[node.Shard] = true
-			tasks.Go(func() error { return n.writeAllocations(node.Shard, node.Config.Allocations) })
+			tasks.Go(func() error { return n.installAllocations(node.Shard, node.Config.Allocations) })
 		}
 		tasks.Go(func() error { return node.writeDirectory(n.Spec.History.Epochs) })
 	}
 	err = tasks.Wait()
 	n.allocations = nil
 	return err
+}
+
+// installAllocations writes path, or with a CacheDirectory makes it a link to a file there. A node checks that file's hash.
+func (n *Network) installAllocations(shard protocol.ShardID, path string) error {
+	if n.CacheDirectory == "" {
+		return n.writeAllocations(shard, path)
+	}
+	cachePath, err := filepath.Abs(filepath.Join(n.CacheDirectory, n.Genesis.Shards[shard].AllocationsHash.String()+filepath.Ext(path)))
+	err = errors.Join(err, os.MkdirAll(n.CacheDirectory, 0o750), os.MkdirAll(filepath.Dir(path), 0o750), os.RemoveAll(path))
+	if err != nil {
+		return err
+	}
+	if _, err := os.Stat(cachePath); err != nil {
+		if err := n.writeAllocations(shard, cachePath); err != nil {
+			return err
+		}
+	}
+	return os.Symlink(cachePath, path)
 }
 
 func (n *Network) writeAllocations(shard protocol.ShardID, path string) error {

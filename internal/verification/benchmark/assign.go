@@ -13,6 +13,9 @@ import (
 // transfersPerLoadCore is a rate that one core of a load process sustains well below saturation.
 const transfersPerLoadCore = 15_000
 
+// roleLight is a role of a Machine and of no process. Such machines run the shards outside load.party_shards, each on one machine.
+const roleLight Role = "light"
+
 // Machine is one line of a host list: NAME CORES [ROLE,ROLE...].
 type Machine struct {
 	Name  string
@@ -39,7 +42,7 @@ func ParseMachines(text []byte) (machines []Machine, err error) {
 				lineNumber, maxCores, strings.TrimSpace(content))
 		}
 		for _, role := range fields[2:] {
-			if process := (Process{Role: Role(role)}); process.listNameFields() == nil {
+			if process := (Process{Role: Role(role)}); process.listNameFields() == nil && process.Role != roleLight {
 				return nil, fmt.Errorf("line %d: unknown role %.40q", lineNumber, role)
 			}
 			machine.Roles = append(machine.Roles, Role(role))
@@ -64,7 +67,7 @@ func AssignProcesses(s *Scenario, machines []Machine, minLoadCount, firstPort in
 			machinesByRole[""] = append(machinesByRole[""], index)
 		}
 	}
-	processes := s.ListNodes()
+	processes := assignLightShards(s, inventory, machinesByRole[roleLight])
 	counts := map[Role]int{
 		RoleLoad:    cmp.Or(s.Load.Processes, countLoadProcesses(s, minLoadCount, len(machinesByRole[RoleLoad]))),
 		RoleWallets: cmp.Or(len(machinesByRole[RoleWallets]), min(1, len(s.Wakes))),
@@ -95,6 +98,23 @@ func AssignProcesses(s *Scenario, machines []Machine, minLoadCount, firstPort in
 		host.Processes = append(host.Processes, process)
 	}
 	return inventory, inventory.validate(s)
+}
+
+// assignLightShards gives the hosts at hostIndexes the shards outside load.party_shards in turn, and returns the remaining nodes.
+func assignLightShards(s *Scenario, inventory *Inventory, hostIndexes []int) (remaining []Process) {
+	positions := map[int]int{}
+	for _, node := range s.ListNodes() {
+		if len(hostIndexes) == 0 || len(s.Load.PartyShards) == 0 || slices.Contains(s.Load.PartyShards, node.Shard) {
+			remaining = append(remaining, node)
+			continue
+		}
+		if _, isKnown := positions[node.Shard]; !isKnown {
+			positions[node.Shard] = len(positions)
+		}
+		host := &inventory.Hosts[hostIndexes[positions[node.Shard]%len(hostIndexes)]]
+		host.Processes = append(host.Processes, node)
+	}
+	return remaining
 }
 
 func countLoadProcesses(s *Scenario, minLoadCount, machineCount int) int {

@@ -86,7 +86,7 @@ func (f *Fault) listValidators(role Role) (validators []Process) {
 // ListNodes returns every node that the scenario starts: validators, gateways, candidates and twins.
 func (s *Scenario) ListNodes() (nodes []Process) {
 	for shard := range s.Network.Shards {
-		for index := range s.Network.Stakes {
+		for index := range s.Network.GetStakes(shard) {
 			nodes = append(nodes, Process{Role: RoleValidator, Shard: shard, Index: index})
 		}
 		for index := range s.Network.GatewaysPerShard {

@@ -38,6 +38,8 @@ type Scenario struct {
 	Load         Load     `toml:"load" json:"load"`
 	Faults       []Fault  `toml:"fault" json:"faults"`
 	Wakes        []Wake   `toml:"wake" json:"wakes"`
+	// Require holds the limits of the run besides the promises.
+	Require Requirements `toml:"require" json:"require,omitzero"`
 	// CrashTrials is the number of trials whose faults Parse adds to Faults.
 	CrashTrials int `toml:"crash_trials" json:"crash_trials,omitempty"`
 
@@ -69,6 +71,10 @@ type Network struct {
 	DiskBudgetMiB int `toml:"disk_budget_mib" json:"disk_budget_mib,omitempty"`
 	// Program is what the nodes run at the start, relative to the scenario file. The default is this program.
 	Program string `toml:"program" json:"program,omitempty"`
+	// LightStakes and LightAccounts replace Stakes and Accounts on LightShards, which are those outside a non-empty Load.PartyShards.
+	LightStakes   []uint64 `toml:"light_stakes" json:"light_stakes,omitempty"`
+	LightAccounts int      `toml:"light_accounts" json:"light_accounts,omitempty"`
+	LightShards   []int    `toml:"-" json:"light_shards,omitempty"`
 	// RecentKeys is protocol.Genesis.RecentKeys.
 	RecentKeys uint64 `toml:"recent_keys" json:"recent_keys,omitempty"`
 }
@@ -117,6 +123,8 @@ type Load struct {
 	// NewAccountShare is the share of generated transfers whose recipient has an unused index from Network.Accounts on.
 	NewAccountShare float64 `toml:"new_account_share" json:"new_account_share,omitempty"`
 	Gateways        []int   `toml:"gateways" json:"gateways,omitempty"` // The indexes that it uses in each shard; by default all.
+	// ForwardHops is how often the credit of a new account is forwarded, through further new accounts to a wallet, on top of Rate.
+	ForwardHops int `toml:"forward_hops" json:"forward_hops,omitempty"`
 	// RetryShare is the share of the generated submissions that repeat a recent transfer. They come on top of Rate.
 	RetryShare float64     `toml:"retry_share" json:"retry_share,omitempty"`
 	HotRegions []HotRegion `toml:"hot_region" json:"hot_regions,omitempty"`
@@ -173,6 +181,7 @@ func (s *Scenario) applyDefaults() {
 			s.Load.BalanceSample = defaultBalanceSample
 		}
 	}
+	s.selectLightShards()
 	for index := range s.Faults {
 		s.Faults[index].applyDefaults(s)
 	}

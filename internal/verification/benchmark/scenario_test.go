@@ -36,8 +36,10 @@ func parseScenario(t *testing.T, overrides ...string) *benchmark.Scenario {
 func TestCommittedScenariosAreValid(t *testing.T) {
 	paths, err := filepath.Glob("../../../scenarios/*.toml")
 	require.NoError(t, err)
-	require.NotEmpty(t, paths)
-	for _, path := range paths {
+	targetPaths, err := filepath.Glob("../../../scenarios/targets/*.toml")
+	require.NoError(t, err)
+	require.NotEmpty(t, targetPaths)
+	for _, path := range append(paths, targetPaths...) {
 		_, err := benchmark.ReadFile(path, nil)
 		assert.NoError(t, err)
 	}
@@ -205,5 +207,21 @@ func TestCrashTrialsStopJustUnderAThirdAndNeverOverlap(t *testing.T) {
 		require.Equal(t, 8, countStopped(trial.At.Duration+7*trial.Spacing.Duration+3*time.Second))
 		require.LessOrEqual(t, trial.Spacing.Duration, time.Second)
 		require.LessOrEqual(t, trial.End.Duration, s.Duration.Duration)
+	}
+}
+
+func TestLightShardsShareAHostAndHaveNoFaults(t *testing.T) {
+	s := parseScenario(t, "network.shards=3", "load.party_shards=[1]", "network.light_stakes=[1, 1]", "fault.0.shards=[0, 1, 2]")
+	assert.Equal(t, []int{1}, s.Faults[0].Shards)
+	machines, err := benchmark.ParseMachines([]byte("full 8\nfirst 2 light\nsecond 2 light\ndriver 2 load"))
+	require.NoError(t, err)
+	inventory, err := benchmark.AssignProcesses(s, machines, 1, 7400)
+	require.NoError(t, err)
+	for name, expected := range map[string][2]int{"full": {1, 4 + 3}, "first": {0, 2 + 3}, "second": {2, 2 + 3}} {
+		processes := inventory.FindHost(name).Processes
+		assert.Len(t, processes, expected[1], name)
+		for _, process := range processes {
+			assert.Equal(t, expected[0], process.Shard, name)
+		}
 	}
 }

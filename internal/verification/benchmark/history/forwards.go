@@ -12,9 +12,12 @@ func (h *History) findFundingRows() {
 	if h.fundingRows == nil {
 		return
 	}
-	forwardedSums, otherSums := map[int]float64{}, map[uint32]float64{}
+	forwarders, forwardedSums, otherSums := workload.FindForwarders(h.Rows), map[int]float64{}, map[uint32]float64{}
 	for index := range h.Rows {
 		row := &h.Rows[index]
+		if !forwarders.Contains(row.Sender) {
+			continue
+		}
 		cost, isOverspent := float64(row.Amount)+float64(h.Scenario.Network.Fee), false
 		if funding, isForward := h.fundingRows[index]; isForward {
 			forwardedSums[funding] += cost

@@ -3,8 +3,10 @@
 package history
 
 import (
+	"runtime"
 	"sort"
 
+	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/verification/benchmark"
 	"github.com/nalora/nalora/internal/verification/benchmark/record"
 	"github.com/nalora/nalora/internal/verification/benchmark/workload"
@@ -71,4 +73,14 @@ func (h *History) GetRoute(index int) (source, destination int) {
 // SearchRow returns the index of the first row that is scheduled at or after micros.
 func (h *History) SearchRow(micros int64) int {
 	return sort.Search(len(h.Rows), func(index int) bool { return h.Rows[index].OffsetMicros >= micros })
+}
+
+// MapRanges calls compute on all cores for consecutive ranges that cover the indexes below length, and returns the results in order.
+func MapRanges[T any](length int, compute func(begin, end int) T) []T {
+	const rangeLength = 1 << 16
+	results := make([]T, (max(0, length)+rangeLength-1)/rangeLength)
+	parallel.RunRanges(runtime.GOMAXPROCS(0), max(0, length), rangeLength, func(begin, end int) {
+		results[begin/rangeLength] = compute(begin, end)
+	})
+	return results
 }

@@ -69,7 +69,7 @@ func (h *History) GetMembers(shard *Shard, micros int64) (members []record.Membe
 		}
 	}
 	if members == nil {
-		for index, stake := range h.Scenario.Network.Stakes {
+		for index, stake := range h.Scenario.Network.GetStakes(shard.Index) {
 			members = append(members, record.Member{
 				Process: benchmark.Process{Role: benchmark.RoleValidator, Shard: shard.Index, Index: index},
 				Stake:   stake,

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -52,6 +53,7 @@ func (r *runner) startClient(process benchmark.Process) error {
 	job := clientJob{
 		Scenario: r.Scenario, Network: r.environment.Network, Process: process, ProcessCount: r.Inventory.CountProcesses(process.Role),
 		SetupTime: protocol.NewTimestamp(r.setupTime), Fingerprint: r.record.Fingerprint,
+		CoreCount:  runtime.GOMAXPROCS(0) / max(1, len(r.listOwnIndexes(benchmark.RoleLoad))),
 		PathPrefix: filepath.Join(r.RecordDirectory, process.String()),
 	}
 	if slices.Contains(r.Profiles, process) {

@@ -9,10 +9,13 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"runtime"
 	"runtime/pprof"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/nalora/nalora/protocol/signature"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/verification/benchmark"
@@ -28,7 +31,12 @@ import (
 // ClientsCommand is the subcommand of this program that must call ServeClients.
 const ClientsCommand = "clients"
 
-const statusInterval = time.Second
+const (
+	statusInterval = time.Second
+	minLoadThreads = 3
+	// ballastBytes are allocated and never touched. They make a load process collect garbage only after as many further bytes.
+	ballastBytes = 256 << 20
+)
 
 // clientJob is the first JSON value that a load or wallet process reads. The second is a clientStart, and the third, of any type,
 // begins the audit. The end of the input ends the process early, with its record.
@@ -37,6 +45,7 @@ type clientJob struct {
 	Network       *client.Network
 	Process       benchmark.Process
 	ProcessCount  int // Of its role.
+	CoreCount     int // Its equal part of the cores of its host, among the load processes.
 	SetupTime     protocol.Timestamp
 	Fingerprint   string
 	PathPrefix    string // Of its record and its IDs.
@@ -165,6 +174,7 @@ func (s *clientServer) runWallets(ctx context.Context, environment load.Environm
 
 func (s *clientServer) runLoad(ctx context.Context, environment load.Environment) error {
 	startTime := time.Now()
+	signature.EnableCache() // Thousands of simulated clients verify each certificate.
 	schedule, err := workload.NewSchedule(s.Scenario)
 	if err != nil {
 		return err
@@ -177,6 +187,10 @@ func (s *clientServer) runLoad(ctx context.Context, environment load.Environment
 	if err := generator.Connect(s.started); err != nil {
 		s.logger.Warn("starting without every connection", "error", err)
 	}
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
+	runtime.GC() // The setup has left garbage.
+	// Each idle thread is woken for every few packets, which costs more than handling them.
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(minLoadThreads, min(s.CoreCount, int(2*share.EstimatedCores)+2))))
 	clock, err := s.waitForStart()
 	if err != nil {
 		return err

@@ -62,6 +62,10 @@ func addJournalEntries(node *record.Node, entries []journalEntry, clock record.C
 		if entry.Process != node.Process {
 			continue
 		}
+		if entry.IsLeader {
+			node.LeaderSampleCount++
+			continue
+		}
 		if entry.Event == "" {
 			cpuMicros = max(cpuMicros, entry.CPUMicros)
 			node.MaxRSSBytes = max(node.MaxRSSBytes, entry.MaxRSSBytes)

@@ -25,11 +25,12 @@ const (
 	eventHostStarted record.EventKind = "host_started"
 )
 
-// journalEntry is an event, or if Event is empty a sample of the node's current process.
+// journalEntry is an event, a sample in which the node leads, or else a usage sample of the node's current process.
 type journalEntry struct {
 	Time        protocol.Timestamp `json:"time_us"`
 	Process     benchmark.Process  `json:"process,omitzero"`
 	Event       record.EventKind   `json:"event,omitempty"`
+	IsLeader    bool               `json:"leader,omitempty"`
 	CPUMicros   int64              `json:"cpu_us,omitempty"`
 	RSSBytes    int64              `json:"rss_bytes,omitempty"`
 	MaxRSSBytes int64              `json:"max_rss_bytes,omitempty"`

@@ -28,6 +28,7 @@ func NewSpec(s *benchmark.Scenario, setupTime time.Time) devnet.Spec {
 		Seed: uint64(s.Seed), GenesisTime: setupTime, ShardCount: network.Shards, Stakes: network.Stakes,
 		GatewaysPerShard: network.GatewaysPerShard, AccountCount: network.Accounts, FirmCount: network.Firms,
 		FirmBalance: network.FirmBalance, WalletBalance: network.WalletBalance, Fee: network.Fee, RecentKeys: network.RecentKeys,
+		LightShards: network.LightShards, LightStakes: network.LightStakes, LightAccountCount: network.LightAccounts,
 		EpochDuration: network.EpochDuration.Duration, InjectLatency: network.Latency == benchmark.LatencyRegions,
 		History: historygen.Schedule{
 			Epochs:           network.HistoryEpochs,
@@ -80,7 +81,7 @@ func (r *runner) createNetwork() (err error) {
 	if r.network, err = deriveNetwork(r.DataDirectory, r.Scenario, r.Inventory, r.setupTime); err != nil {
 		return err
 	}
-	r.network.HistorySlicesPath = r.HistoryPath
+	r.network.HistorySlicesPath, r.network.CacheDirectory = r.HistoryPath, r.CacheDirectory
 	r.network.HasArchive = r.Scenario.Network.DiskBudgetMiB > 0
 	r.endpoints = r.Inventory.ListEndpoints()
 	if err := r.network.Place(r.assignEndpoint); err != nil {

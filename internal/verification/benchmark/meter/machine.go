@@ -14,20 +14,40 @@ import (
 
 // MachineReading holds the kernel's counters at one time.
 type MachineReading struct {
-	time       time.Time
-	cores      map[int64]procfs.CPUStat
-	interfaces procfs.NetDev
+	time    time.Time
+	cores   map[int64]procfs.CPUStat
+	traffic record.Machine
 }
 
-// ReadMachine reads the counters of all cores, and of the interfaces in this process's network namespace.
+// ReadMachine reads the counters of all cores, and of the traffic in this process's network namespace.
 func ReadMachine() MachineReading {
 	reading := MachineReading{time: time.Now()}
 	if proc, err := procfs.NewDefaultFS(); err == nil {
 		stat, _ := proc.Stat()
 		reading.cores = stat.CPU
-		reading.interfaces, _ = proc.NetDev()
+		if self, err := proc.Self(); err == nil {
+			reading.traffic = readTraffic(self)
+		}
 	}
 	return reading
+}
+
+// readTraffic counts at the transport layer, because the interfaces of a tunnel count its packets twice, or in one direction only.
+func readTraffic(self procfs.Proc) record.Machine {
+	sum := func(counters ...*float64) (total int64) {
+		for _, counter := range counters {
+			if counter != nil {
+				total += int64(*counter)
+			}
+		}
+		return total
+	}
+	snmp, _ := self.Snmp()
+	netstat, _ := self.Netstat()
+	return record.Machine{
+		ReceivedPacketCount: sum(snmp.InSegs, snmp.Udp.InDatagrams), SentPacketCount: sum(snmp.OutSegs, snmp.Udp.OutDatagrams),
+		ReceivedBytes: sum(netstat.InOctets), SentBytes: sum(netstat.OutOctets),
+	}
 }
 
 // Subtract returns what the cores with the indexes cpus and the network did between earlier and r.
@@ -44,14 +64,10 @@ func (r MachineReading) Subtract(earlier MachineReading, cpus []int) record.Mach
 		machine.StolenMicros += toMicros(after.Steal - before.Steal)
 		machine.IdleMicros += toMicros(after.Idle - before.Idle)
 	}
-	for name, after := range r.interfaces { // A tunnel's packets also pass another interface, so a sum would count them twice.
-		before := earlier.interfaces[name]
-		receivedCount, sentCount := int64(after.RxPackets-before.RxPackets), int64(after.TxPackets-before.TxPackets)
-		if receivedCount+sentCount > machine.ReceivedPacketCount+machine.SentPacketCount {
-			machine.ReceivedPacketCount, machine.SentPacketCount = receivedCount, sentCount
-			machine.ReceivedBytes, machine.SentBytes = int64(after.RxBytes-before.RxBytes), int64(after.TxBytes-before.TxBytes)
-		}
-	}
+	machine.ReceivedPacketCount = r.traffic.ReceivedPacketCount - earlier.traffic.ReceivedPacketCount
+	machine.SentPacketCount = r.traffic.SentPacketCount - earlier.traffic.SentPacketCount
+	machine.ReceivedBytes = r.traffic.ReceivedBytes - earlier.traffic.ReceivedBytes
+	machine.SentBytes = r.traffic.SentBytes - earlier.traffic.SentBytes
 	return machine
 }
 

@@ -25,11 +25,11 @@ func TestClockOffsetIsWithinHalfARoundTrip(t *testing.T) {
 	assert.InDelta(t, 3e6, offset.OffsetMicros, float64(offset.RoundTripMicros/2+3))
 }
 
-func TestMachineCountsOnlyItsCoresAndItsBusiestInterface(t *testing.T) {
+func TestMachineCountsOnlyItsCores(t *testing.T) {
 	later := MachineReading{
-		time:       time.Time{}.Add(10 * time.Second),
-		cores:      map[int64]procfs.CPUStat{0: {User: 10}, 1: {User: 2, System: 1, SoftIRQ: 1, Iowait: 1, Steal: 2, Idle: 3}},
-		interfaces: procfs.NetDev{"tunnel": {RxPackets: 5, TxPackets: 4}, "wire": {RxPackets: 7, TxPackets: 6, RxBytes: 70, TxBytes: 60}},
+		time:    time.Time{}.Add(10 * time.Second),
+		cores:   map[int64]procfs.CPUStat{0: {User: 10}, 1: {User: 2, System: 1, SoftIRQ: 1, Iowait: 1, Steal: 2, Idle: 3}},
+		traffic: record.Machine{ReceivedPacketCount: 7, SentPacketCount: 6, ReceivedBytes: 70, SentBytes: 60},
 	}
 	assert.Equal(t, record.Machine{
 		CoreCount: 1, LengthMicros: 10e6, BusyMicros: 4e6, IOWaitMicros: 1e6, StolenMicros: 2e6, IdleMicros: 3e6,

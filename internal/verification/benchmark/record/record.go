@@ -122,6 +122,7 @@ type Load struct {
 	LimitedRows   []int
 	MaxPhoneCount int64 // The most phones that were open at once.
 	MaxRSSBytes   int64
+	ThreadCount   int   // Its GOMAXPROCS.
 	CPUMicros     int64 // From the start to the end of the drain.
 }
 
@@ -203,15 +204,16 @@ type Channels struct {
 
 // Node is what a host observed of one node.
 type Node struct {
-	Process      benchmark.Process
-	IsPinned     bool
-	Events       []Event
-	Samples      Table[Sample]
-	MaxRSSBytes  int64
-	DiskBytes    int64 // The size of its data directory after its last stop.
-	MaxDiskBytes int64 // The largest sample of that size.
-	Commits      Table[Commit]
-	Credits      Table[Credit] // Only of gateways, to keep validators' records small.
-	Committees   []Committee
-	Channels     Channels // After its highest block.
+	Process           benchmark.Process
+	IsPinned          bool
+	Events            []Event
+	Samples           Table[Sample]
+	LeaderSampleCount int // The seconds of the load period in which it led.
+	MaxRSSBytes       int64
+	DiskBytes         int64 // The size of its data directory after its last stop.
+	MaxDiskBytes      int64 // The largest sample of that size.
+	Commits           Table[Commit]
+	Credits           Table[Credit] // Only of gateways, to keep validators' records small.
+	Committees        []Committee
+	Channels          Channels // After its highest block.
 }

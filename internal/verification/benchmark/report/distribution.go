@@ -2,6 +2,7 @@ package report
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 	"strconv"
 
@@ -54,14 +55,49 @@ type Distribution struct {
 	Count int    `json:"count"`
 }
 
-// newDistribution sorts values.
+// newDistribution does not modify values.
 func newDistribution[T Number | float32](values []T) Distribution {
 	if len(values) == 0 {
 		return Distribution{}
 	}
-	slices.Sort(values)
-	getPercentile := func(percent int) Number { return Number(values[(len(values)*percent+99)/100-1]) }
-	return Distribution{P50: getPercentile(50), P90: getPercentile(90), P99: getPercentile(99), Max: getPercentile(100), Count: len(values)}
+	getRank := func(percent int) int { return (len(values)*percent+99)/100 - 1 }
+	selected := selectRanks(values, getRank(50), getRank(90), getRank(99), getRank(100))
+	return Distribution{P50: selected[0], P90: selected[1], P99: selected[2], Max: selected[3], Count: len(values)}
+}
+
+// selectRanks returns the elements that sorted values would have at the ascending ranks. It counts the values by their leading
+// bits, and sorts only those that share them with a result.
+func selectRanks[T Number | float32](values []T, ranks ...int) (selected []Number) {
+	shift := 32 - min(18, bits.Len(uint(len(values))))
+	getBucket := func(value T) uint32 {
+		encoded := math.Float32bits(float32(value))
+		return (encoded ^ (uint32(int32(encoded)>>31) | 1<<31)) >> shift // This order of the bits is that of the values.
+	}
+	counts := make([]int32, 1<<(32-shift))
+	for _, value := range values {
+		counts[getBucket(value)]++
+	}
+	isNeeded, positions := make([]bool, len(counts)), []int{}
+	var lowerCount, skippedCount int
+	for bucket, count := range counts {
+		for lowerCount += int(count); len(positions) < len(ranks) && ranks[len(positions)] < lowerCount; {
+			isNeeded[bucket], positions = true, append(positions, ranks[len(positions)]-skippedCount)
+		}
+		if !isNeeded[bucket] {
+			skippedCount += int(count)
+		}
+	}
+	needed := make([]T, 0, len(values)-skippedCount)
+	for _, value := range values {
+		if isNeeded[getBucket(value)] {
+			needed = append(needed, value)
+		}
+	}
+	slices.Sort(needed)
+	for _, position := range positions {
+		selected = append(selected, Number(needed[position]))
+	}
+	return selected
 }
 
 // summarizeMicros is newDistribution for values in microseconds.
@@ -102,13 +138,25 @@ func measureLatencies(h *history.History, interval history.Interval, isIncluded 
 
 // measureRowLatencies is measureLatencies for the rows whose index isIncluded accepts.
 func measureRowLatencies(h *history.History, interval history.Interval, isIncluded func(index int) bool) Latencies {
-	var samples latencySamples
-	for index, end := h.SearchRow(interval.BeginMicros), h.SearchRow(interval.EndMicros); index < end; index++ {
-		if isIncluded(index) {
-			samples.addRow(h, index)
+	return collectSamples(h, interval, isIncluded).summarize()
+}
+
+// collectSamples calls isIncluded concurrently.
+func collectSamples(h *history.History, interval history.Interval, isIncluded func(index int) bool) *latencySamples {
+	first := h.SearchRow(interval.BeginMicros)
+	parts := history.MapRanges(h.SearchRow(interval.EndMicros)-first, func(begin, end int) (part latencySamples) {
+		for index := first + begin; index < first+end; index++ {
+			if isIncluded(index) {
+				part.addRow(h, index)
+			}
 		}
+		return part
+	})
+	var sameShard, crossShard [][]float32
+	for _, part := range parts {
+		sameShard, crossShard = append(sameShard, part.sameShard), append(crossShard, part.crossShard)
 	}
-	return samples.summarize()
+	return &latencySamples{slices.Concat(sameShard...), slices.Concat(crossShard...)}
 }
 
 // latencySamples holds microseconds, which a float32 represents exactly up to 16 s.

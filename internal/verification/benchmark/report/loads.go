@@ -6,6 +6,7 @@ import (
 
 	"github.com/nalora/nalora/internal/verification/benchmark"
 	"github.com/nalora/nalora/internal/verification/benchmark/history"
+	"github.com/nalora/nalora/internal/verification/benchmark/workload"
 )
 
 // A load process is slow if it is lost, if a phone lacked a connection, or beyond one of these.
@@ -25,6 +26,8 @@ type Load struct {
 	RowCount    int          `json:"rows"`
 	UnsentCount int          `json:"unsent_rows"`
 	SendLag     Distribution `json:"send_lag_ms"`
+	Shards      []int        `json:"shards"` // Those of its senders, without the forwards.
+	CPUCores    Number       `json:"cpu_cores"`
 	// Paused is the time before the end of the drain in which it could not run.
 	Paused        Number `json:"paused_ms"`
 	LongestPause  Number `json:"longest_pause_ms"`
@@ -42,6 +45,9 @@ func buildLoads(h *history.History) []Load {
 		position := h.GetLoad(index).Index
 		loads[position].RowCount++
 		samples[position].addRow(h, index)
+		if source, _ := h.GetRoute(index); h.Rows[index].Kind != workload.KindForward && !slices.Contains(loads[position].Shards, source) {
+			loads[position].Shards = append(loads[position].Shards, source)
+		}
 		if h.IsObserved(index) {
 			lags[position] = append(lags[position], float32(toMillis(h.Outcomes[index].SendLagMicros)))
 		} else if !h.Loads[position].IsLost {
@@ -54,6 +60,8 @@ func buildLoads(h *history.History) []Load {
 		load.SendLag, load.Latencies = newDistribution(lags[position]), samples[position].summarize()
 		load.StolenShare, load.MaxRSSBytes = computeStolenShare(&host.Machine), observed.MaxRSSBytes
 		load.MaxPhoneCount, load.LimitedCount = observed.MaxPhoneCount, len(observed.IsLimited)
+		activity := host.FindActivity(load.Name)
+		load.CPUCores = divide(activity.CPUMicros, activity.LengthMicros)
 		run := history.Interval{EndMicros: h.EndMicros}
 		load.Paused = toMillis(observed.MeasurePauses(run))
 		for _, pause := range observed.Pauses {

@@ -145,11 +145,11 @@ func (c *blockClocks) measurePhases(isCrossShard bool, fsyncMillis Number) (resu
 	}
 	result.Limit = newDistribution(limits)
 	totals := durations[len(names)]
-	total := newDistribution(slices.Clone(totals))
+	total := newDistribution(totals)
 	for phase, name := range append(slices.Clone(names), "Total") {
 		bodyMean := computeMean(durations[phase], func(position int) bool { return Number(totals[position]) <= total.P90 })
 		tailMean := computeMean(durations[phase], func(position int) bool { return Number(totals[position]) >= total.P99 })
-		result.Phases = append(result.Phases, Phase{name, newDistribution(slices.Clone(durations[phase])), bodyMean, tailMean})
+		result.Phases = append(result.Phases, Phase{name, newDistribution(durations[phase]), bodyMean, tailMean})
 	}
 	var tailIndexes []int
 	for position, index := range rowIndexes {

@@ -26,6 +26,7 @@ type Report struct {
 	SettledPerSecond Number `json:"settled_per_second"`
 	Latencies
 	Phones  Latencies            `json:"phones"`
+	Batched Latencies            `json:"batched"` // Of all transfers that no phone sends.
 	Clients map[string]Latencies `json:"clients"`
 	Loads   []Load               `json:"loads"`
 	// WithoutSlowLoads leaves out the rows of the slow and lost load processes.
@@ -34,6 +35,7 @@ type Report struct {
 	Results          map[string]int            `json:"results"`
 	Causes           map[string]int64          `json:"unverified_causes"`
 	Promises         map[string]*check.Verdict `json:"promises"`
+	Requirements     []Requirement             `json:"requirements"`
 	Errors           []string                  `json:"errors"`
 	MissingHosts     []string                  `json:"missing_hosts"`
 	Resources
@@ -107,7 +109,8 @@ func Build(h *history.History) *Report {
 	sections.Go(func() { r.Promises = check.CheckPromises(h) })
 	sections.Go(func() { r.Time = buildTime(h, r.Nodes) })
 	sections.Go(func() { r.addLatencies(h) })
-	sections.Go(func() { r.Timeline, r.Shards, r.Clients = buildTimeline(h), buildShards(h), measureClients(h) })
+	sections.Go(func() { r.Timeline = buildTimeline(h) })
+	sections.Go(func() { r.Shards, r.Clients = buildShards(h), measureClients(h) })
 	sections.Go(func() { r.Wakes, r.Stalls, r.Faults = buildWakes(h), buildStalls(h), buildFaults(h) })
 	sections.Go(func() { r.ByzantineTurns, r.CrashTrials = buildByzantineTurns(h), buildCrashTrials(h) })
 	r.addResults(h)
@@ -117,6 +120,8 @@ func Build(h *history.History) *Report {
 	r.BalanceReads.Latency, r.BalanceReads.Verified = summarizeReads(h.Reads)
 	r.BalanceReads.Failed = len(h.Reads) - r.BalanceReads.Verified
 	sections.Wait()
+	r.Requirements, r.Time.Bottlenecks = checkRequirements(h, r), findBottlenecks(h, r)
+	r.Passed = r.Passed && r.meetsRequirements()
 	for _, verdict := range r.Promises {
 		r.Passed = r.Passed && verdict.Held && verdict.Undecided == 0
 	}
@@ -147,6 +152,7 @@ func (r *Report) addResults(h *history.History) {
 func (r *Report) addLatencies(h *history.History) {
 	r.Latencies, r.Loads = measureLatencies(h, wholeRun, nil), buildLoads(h)
 	r.Phones = measureRowLatencies(h, wholeRun, func(index int) bool { return h.Rows[index].IsPhone })
+	r.Batched = measureRowLatencies(h, wholeRun, func(index int) bool { return !h.Rows[index].IsPhone })
 	if r.WithoutSlowLoads = r.Latencies; hasSlowLoad(r.Loads) {
 		r.WithoutSlowLoads = measureRowLatencies(h, wholeRun, func(index int) bool { return !r.Loads[h.GetLoad(index).Index].IsSlow })
 	}
@@ -218,7 +224,8 @@ func getLoadPeriod(h *history.History) history.Interval {
 	return history.Interval{EndMicros: h.Scenario.Duration.Microseconds()}
 }
 
-// IsUndecided reports whether the run has not passed, although it has no error and violates no promise.
+// IsUndecided reports whether the run has not passed, although it has no error, violates no promise and misses no requirement.
 func (r *Report) IsUndecided() bool {
-	return !r.Passed && len(r.Errors) == 0 && !slices.ContainsFunc(r.listPromises(), func(current promise) bool { return !current.Held })
+	return !r.Passed && len(r.Errors) == 0 && r.meetsRequirements() &&
+		!slices.ContainsFunc(r.listPromises(), func(current promise) bool { return !current.Held })
 }

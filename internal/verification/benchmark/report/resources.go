@@ -65,7 +65,11 @@ func measureValidatorCores(h *history.History, interval history.Interval) Number
 			cpuMicros += measureCPU(node, interval)
 		}
 	}
-	return divide(cpuMicros, Number(interval.ComputeLength())*Number(h.Scenario.Network.Shards*len(h.Scenario.Network.Stakes)))
+	positionCount := 0
+	for shard := range h.Shards {
+		positionCount += len(h.Scenario.Network.GetStakes(shard))
+	}
+	return divide(cpuMicros, Number(interval.ComputeLength())*Number(positionCount))
 }
 
 func buildNodes(h *history.History) (nodes []Node) {

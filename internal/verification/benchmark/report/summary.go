@@ -140,6 +140,11 @@ func (w summaryWriter) printVerdicts(r *Report) {
 			w.printLine(verdict.Tag, "VIOLATED (%d of %d facts), first: %s", verdict.Violations, verdict.Facts, verdict.Examples[0])
 		}
 	}
+	for index := range r.Requirements {
+		requirement := &r.Requirements[index]
+		w.printLine(requirement.describeResult(), "%s: %s, at most %s; %s",
+			requirement.Name, requirement.Measured, requirement.Limit, requirement.Detail)
+	}
 	if len(r.MissingHosts) > 0 {
 		w.printLine("no record", "%v: their nodes count as running, and their commits are not compared", r.MissingHosts)
 	}

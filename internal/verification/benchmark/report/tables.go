@@ -81,6 +81,9 @@ func describeTargets(fault *benchmark.Fault, stakes []uint64) string {
 	if fault.Type == benchmark.FaultIsolate {
 		return "all nodes"
 	}
+	if fault.Leader {
+		return "the leader"
+	}
 	var parts []string
 	if len(fault.Validators) > 0 {
 		var stake, totalStake Number

@@ -2,8 +2,10 @@ package report
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
 
+	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/verification/benchmark/history"
 )
 
@@ -22,6 +24,7 @@ type Time struct {
 	ValidatorCommits  CommitSpread   `json:"validator_commits"`
 	GatewayCommits    CommitSpread   `json:"gateway_commits"`
 	Machines          []Machine      `json:"machines"`
+	Bottlenecks       []Bottleneck   `json:"bottlenecks"` // By shard.
 	Roles             []RoleUsage    `json:"roles"`
 	LastNodes         []LastNode     `json:"last_nodes"`
 }
@@ -41,10 +44,12 @@ func buildTime(h *history.History, nodes []Node) (t Time) {
 	t.LimitPerSecond = divide(Number(coreCount)*1e6/floorMicrosPerTransfer, t.BusiestShardShare)
 	t.Fsync = newDistribution(fsyncTimes).P50
 	clocks := newBlockClocks(h)
-	t.SameShard, t.CrossShard = clocks.measurePhases(false, t.Fsync), clocks.measurePhases(true, t.Fsync)
 	var lastGateways []LastNode
-	t.ValidatorCommits, t.LastNodes = measureCommitSpread(h, nodes, true)
-	t.GatewayCommits, lastGateways = measureCommitSpread(h, nodes, false)
+	parallel.Run(runtime.GOMAXPROCS(0),
+		func() { t.SameShard = clocks.measurePhases(false, t.Fsync) },
+		func() { t.CrossShard = clocks.measurePhases(true, t.Fsync) },
+		func() { t.ValidatorCommits, t.LastNodes = measureCommitSpread(h, nodes, true) },
+		func() { t.GatewayCommits, lastGateways = measureCommitSpread(h, nodes, false) })
 	t.Roles = buildRoles(h)
 	t.Machines = buildMachines(h, t.Roles)
 	t.LastNodes = append(t.LastNodes, lastGateways...)

@@ -36,7 +36,7 @@ func (r *Report) WriteTimeTables(output io.Writer) {
 
 func (r *Report) listTimeTables() []table {
 	return []table{
-		buildLimitTable(r), buildPhaseTable("Phases within a shard", &r.Time.SameShard),
+		buildRequirementTable(r), buildLimitTable(r), buildBottleneckTable(r), buildPhaseTable("Phases within a shard", &r.Time.SameShard),
 		buildPhaseTable("Phases across shards", &r.Time.CrossShard), buildClientTable(r), buildCommitTable(&r.Time),
 		buildMachineTable(r.Time.Machines), buildRoleTable(r.Time.Roles), buildLastNodeTable(r.Time.LastNodes),
 	}

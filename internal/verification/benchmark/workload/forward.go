@@ -1,10 +1,19 @@
 package workload
 
-import "slices"
+// FindForwarders returns the senders of the forwards among rows.
+func FindForwarders(rows []Row) (forwarders AccountSet) {
+	for index := range rows {
+		if rows[index].Kind == KindForward {
+			forwarders.Add(rows[index].Sender)
+		}
+	}
+	return forwarders
+}
 
 // FindFundingRows maps the index of each forward among rows to that of the newest earlier transfer or forward to its sender, or to -1.
 func FindFundingRows(rows []Row) map[int]int {
-	if !slices.ContainsFunc(rows, func(row Row) bool { return row.Kind == KindForward }) {
+	forwarders := FindForwarders(rows)
+	if forwarders.Count() == 0 {
 		return nil
 	}
 	fundingRows, newestCredits := map[int]int{}, map[uint32]int{}
@@ -16,7 +25,7 @@ func FindFundingRows(rows []Row) map[int]int {
 				fundingRows[index] = credit
 			}
 		}
-		if row.Kind == KindTransfer || row.Kind == KindForward {
+		if (row.Kind == KindTransfer || row.Kind == KindForward) && forwarders.Contains(row.Recipient) {
 			newestCredits[row.Recipient] = index
 		}
 	}

@@ -64,7 +64,8 @@ func countAccountsBelow(network *benchmark.Network, shard, limit int) int {
 // wallets yields any of its accounts.
 func (p *population) drawWallet(shard int, excluded uint32) uint32 {
 	shardCount := p.network.Shards
-	first, end := countAccountsBelow(p.network, shard, p.network.Firms), countAccountsBelow(p.network, shard, p.network.Accounts)
+	first := countAccountsBelow(p.network, shard, p.network.Firms)
+	end := countAccountsBelow(p.network, shard, p.network.GetAccountLimit(shard))
 	if end-first < 2 {
 		first = 0
 	}
@@ -92,14 +93,55 @@ func matchesFilter(filter []int, shards ...int) bool {
 	return len(filter) == 0 || slices.ContainsFunc(shards, func(shard int) bool { return slices.Contains(filter, shard) })
 }
 
+// drawDestination returns the other shard of a transfer with a party on shard.
+func (p *population) drawDestination(load *benchmark.Load, shard int) int {
+	if shardCount := p.network.Shards; shardCount > 1 && p.Float64() < load.CrossShardShare {
+		return (shard + 1 + p.IntN(shardCount-1)) % shardCount
+	}
+	return shard
+}
+
+// isKept reports whether the filters of load keep a transfer between the shards source and destination.
+func isKept(load *benchmark.Load, source, destination int) bool {
+	return matchesFilter(load.SenderShards, source) && matchesFilter(load.PartyShards, source, destination)
+}
+
+// newAccountSource draws what concerns the accounts outside the genesis.
+type newAccountSource struct {
+	*population
+	counts []int // By shard.
+}
+
+func (n *newAccountSource) takeAccount(shard int) uint32 {
+	n.counts[shard]++
+	return uint32((countAccountsBelow(n.network, shard, n.network.Accounts)+n.counts[shard]-1)*n.network.Shards + shard)
+}
+
+// yieldForwardChain yields funding, whose recipient is new, and then the forwards of its credit. Each spends all that its sender has.
+func (n *newAccountSource) yieldForwardChain(load *benchmark.Load, funding Row, yield func(Row) bool) bool {
+	row := funding
+	row.Amount += uint64(load.ForwardHops) * n.network.Fee
+	for hop := 1; yield(row); hop++ {
+		if hop > load.ForwardHops {
+			return true
+		}
+		source := n.network.GetShard(row.Recipient)
+		destination := n.drawDestination(load, source)
+		if !isKept(load, source, destination) {
+			return true
+		}
+		row = Row{OffsetMicros: row.OffsetMicros, Kind: KindForward, Sender: row.Recipient, Amount: row.Amount - n.network.Fee}
+		if row.Recipient = n.drawWallet(destination, row.Sender); hop < load.ForwardHops {
+			row.Recipient = n.takeAccount(destination)
+		}
+	}
+	return false
+}
+
 // drawParties returns a sender and a recipient.
 func (p *population) drawParties(load *benchmark.Load) (sender, recipient uint32) {
 	sender = p.drawAccount(load.FirmShare)
-	shard, shardCount := p.network.GetShard(sender), p.network.Shards
-	if shardCount > 1 && p.Float64() < load.CrossShardShare {
-		shard = (shard + 1 + p.IntN(shardCount-1)) % shardCount
-	}
-	if recipient = p.drawWallet(shard, sender); p.Float64() >= load.FirmSenderShare {
+	if recipient = p.drawWallet(p.drawDestination(load, p.network.GetShard(sender)), sender); p.Float64() >= load.FirmSenderShare {
 		return recipient, sender
 	}
 	return sender, recipient
@@ -125,7 +167,7 @@ func (p *population) drawSkewedParties(load *benchmark.Load, region benchmark.Ho
 func generateRows(s *benchmark.Scenario) iter.Seq[Row] {
 	return func(yield func(Row) bool) {
 		network, load, random := &s.Network, &s.Load, newPopulation(s, streamRows)
-		newAccountRandom, newAccountCounts := newPopulation(s, streamNewAccounts), make([]int, network.Shards)
+		newAccounts := &newAccountSource{newPopulation(s, streamNewAccounts), make([]int, network.Shards)}
 		maxAmount := min(maxGeneratedAmount, max(1, network.WalletBalance/balanceToAmountRatio))
 		region, laterRegions := benchmark.HotRegion{}, load.HotRegions
 		for offset := range random.listArrivals(load.Rate, s.Duration.Duration) {
@@ -137,15 +179,16 @@ func generateRows(s *benchmark.Scenario) iter.Seq[Row] {
 			if paysHotAccount {
 				recipient = uint32(load.HotAccount)
 			}
-			senderShard, shard := network.GetShard(sender), network.GetShard(recipient)
-			if !matchesFilter(load.SenderShards, senderShard) || !matchesFilter(load.PartyShards, senderShard, shard) {
+			shard := network.GetShard(recipient)
+			if !isKept(load, network.GetShard(sender), shard) {
 				continue
 			}
-			if !paysHotAccount && newAccountRandom.Float64()*(1-load.HotAccountShare) < load.NewAccountShare {
-				recipient = uint32((countAccountsBelow(network, shard, network.Accounts)+newAccountCounts[shard])*network.Shards + shard)
-				newAccountCounts[shard]++
-			}
-			if !yield(Row{OffsetMicros: offset, Sender: sender, Recipient: recipient, Amount: 1 + random.Uint64N(maxAmount)}) {
+			row := Row{OffsetMicros: offset, Sender: sender, Recipient: recipient, Amount: 1 + random.Uint64N(maxAmount)}
+			if !paysHotAccount && newAccounts.Float64()*(1-load.HotAccountShare) < load.NewAccountShare {
+				if row.Recipient = newAccounts.takeAccount(shard); !newAccounts.yieldForwardChain(load, row, yield) {
+					return
+				}
+			} else if !yield(row) {
 				return
 			}
 		}
@@ -177,7 +220,8 @@ func generateReads(s *benchmark.Scenario) iter.Seq[Read] {
 	return func(yield func(Read) bool) {
 		random := newPopulation(s, streamReads)
 		for offset := range random.listArrivals(s.Load.BalanceReadRate, s.Duration.Duration) {
-			if !yield(Read{OffsetMicros: offset, Account: random.drawAccount(s.Load.FirmShare / 2)}) {
+			account := random.drawAccount(s.Load.FirmShare / 2)
+			if !s.Network.IsLight(s.Network.GetShard(account)) && !yield(Read{OffsetMicros: offset, Account: account}) {
 				return
 			}
 		}

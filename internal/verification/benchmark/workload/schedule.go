@@ -81,13 +81,15 @@ type Read struct {
 type Schedule struct {
 	scenario *benchmark.Scenario
 	trace    []Row
-	// groupLeaders maps each account of a chain of forwards to one of them, whose load process acts for all.
+	// groupLeaders maps each account of a chain of forwards to one of them, whose load process acts for all. The census
+	// adds those of generated rows.
 	groupLeaders map[uint32]uint32
+	census       *census
 }
 
 // NewSchedule reads the scenario's trace, if it has one.
 func NewSchedule(s *benchmark.Scenario) (*Schedule, error) {
-	schedule := &Schedule{scenario: s}
+	schedule := &Schedule{scenario: s, groupLeaders: map[uint32]uint32{}}
 	if s.Load.Trace == "" {
 		return schedule, nil
 	}

@@ -310,3 +310,23 @@ func TestEachForwardSharesTheProcessOfItsFundingRow(t *testing.T) {
 	}
 	assert.InEpsilon(t, 500, len(partition.BuildShare(3).Rows), 0.2)
 }
+
+func TestGeneratedForwardsSpendTheirWholeCreditInTheProcessOfItsPayer(t *testing.T) {
+	s, schedule := newSchedule(t, "load.new_account_share=0.1", "load.forward_hops=3", "network.fee=7")
+	rows, partition := slices.Collect(schedule.ListRows()), schedule.NewPartition(5)
+	fundingRows := workload.FindFundingRows(rows)
+	assert.InEpsilon(t, 0.3*s.Load.Rate*s.Duration.Seconds(), len(fundingRows), 0.05)
+	for forward, funding := range fundingRows {
+		require.Zero(t, s.Network.GetInitialBalance(rows[forward].Sender))
+		require.Equal(t, rows[funding].Amount, rows[forward].Amount+7)
+		require.Equal(t, partition.GetOwner(rows[funding].Sender), partition.GetOwner(rows[forward].Sender))
+	}
+}
+
+func TestDominantFirmLeavesNoProcessIdle(t *testing.T) {
+	const processCount = 8
+	_, schedule := newSchedule(t, "load.zipf_exponent=4", "load.firm_sender_share=1", "load.rate=40000", "duration=2s")
+	for index := range processCount {
+		assert.NotEmpty(t, schedule.NewPartition(processCount).BuildShare(index).Rows, "process %d", index)
+	}
+}
