@@ -51,3 +51,53 @@ func TestProposerLeavesAHeavyChannelToTheRelayers(t *testing.T) {
 	require.True(t, proposer.sent.IsDirect)
 	require.Equal(t, 60*heavySliceEntries*3/4, h.getCreditedAmount())
 }
+
+func TestRelayersOfferNothingWhileTheProposerIsSupplied(t *testing.T) {
+	h, proposer := startDirectStreams(t)
+	runLightLoad := func(stepCount int) {
+		for range stepCount {
+			h.sendTransfers(1)
+			h.step()
+		}
+	}
+	runLightLoad(10)
+	entryCounts := h.countOfferedEntries()
+	runLightLoad(40)
+	require.Empty(t, entryCounts)
+
+	h.filterDecoded(func(sent *peertest.Message, decoded *Message) bool {
+		return decoded.Delivery == nil || sent.To != proposer.config.Self
+	})
+	runLightLoad(int(2*deliveryInterval/stepDuration) + 4) // Two steps for rounding, and one each for the offer and the block.
+	require.Greater(t, h.getCreditedAmount(), 50, "the relayers offer what the proposer has missed")
+}
+
+func TestDirectIntervalFollowsTheViewsAndTheChannels(t *testing.T) {
+	computeInterval := func(viewDuration time.Duration, channelCount int) (interval time.Duration) {
+		h := newHarness(t)
+		var pacer directPacer
+		for range 10 * finalizationTimeWeight {
+			h.step()
+			committed := h.chains[destinationShard].State.Committed()
+			interval = pacer.computeInterval(committed.Header.Time.Time().Add(2*viewDuration), committed, channelCount)
+		}
+		return interval
+	}
+	require.InEpsilon(t, 12*time.Millisecond, computeInterval(12*time.Millisecond, directSlicesPerBlock), 0.01)
+	require.InEpsilon(t, 60*time.Millisecond, computeInterval(20*time.Millisecond, 3*directSlicesPerBlock), 0.01)
+}
+
+func TestSourceSpacesTheSlicesOfADirectStream(t *testing.T) {
+	h := newHarness(t)
+	exporter, sliceCount := h.getRelay(h.listMembers(sourceShard)[0]), 0
+	for range 20 {
+		h.now = h.now.Add(stepDuration)
+		h.sendTransfers(1)
+		request := Subscription{StreamID: 1, IndexLimit: windowEntries, IsDirect: true, DirectMilliseconds: 100}
+		exporter.exporter.renewStream(h.now, h.listMembers(destinationShard)[0], destinationShard, &request)
+		exporter.exporter.tick(h.now, h.chains[sourceShard].State.Committed())
+		h.executor.RunAll(h.now)
+		sliceCount += len(h.mailbox.TakeAll())
+	}
+	require.Equal(t, 10, sliceCount)
+}

@@ -52,6 +52,22 @@ func (p progress) isBefore(other progress) bool {
 	return p.cursor.isBefore(other.cursor) || (p.cursor == other.cursor && p.acknowledged < other.acknowledged)
 }
 
+func (p progress) pickLater(other progress) progress {
+	if p.isBefore(other) {
+		return other
+	}
+	return p
+}
+
+// getBufferedProgress returns what head and the buffer hold together.
+func (b *inbox) getBufferedProgress(head *ledger.Version) progress {
+	buffered := progress{b.getEnd(), head.Channels[b.source].Acknowledged}
+	if last := len(b.segments) - 1; last >= 0 {
+		buffered.acknowledged = max(buffered.acknowledged, getAcknowledgement(&b.segments[last]))
+	}
+	return buffered
+}
+
 // isAdvancedBy reports whether slice has entries, an epoch change or an acknowledgement beyond p.
 func (p progress) isAdvancedBy(slice *protocol.Slice) bool {
 	end := getEnd(slice)
@@ -145,15 +161,10 @@ func (b *inbox) add(slice protocol.Slice, committed, head *ledger.Version) error
 	if len(slice.Entries) > maxSliceEntries {
 		return nil
 	}
-	end, acknowledged := b.getEnd(), head.Channels[b.source].Acknowledged
+	end, buffered, last := b.getEnd(), b.getBufferedProgress(head), len(b.segments)-1
 	if end.isBefore(getStart(&slice)) {
 		return errGap
 	}
-	last := len(b.segments) - 1
-	if last >= 0 {
-		acknowledged = max(acknowledged, getAcknowledgement(&b.segments[last]))
-	}
-	buffered := progress{cursor: end, acknowledged: acknowledged}
 	endIndex := getEnd(&slice).Index
 	continuesBuffer := getStart(&slice).Epoch == end.Epoch && buffered.isAdvancedBy(&slice) && endIndex >= end.Index
 	fitsWindow := endIndex <= getCursor(committed, b.source).Index+2*windowEntries && len(b.segments) < maxSegments

@@ -36,11 +36,17 @@ func (m *inboundChannel) recordGrowth(now time.Time, previousEnd Position) {
 	}
 }
 
-// isLate reports whether an entry after position has waited for renewalInterval.
-func (m *inboundChannel) isLate(now time.Time, position Position) bool {
+// hasWaited reports whether an entry after position has been buffered for duration.
+func (m *inboundChannel) hasWaited(now time.Time, position Position, duration time.Duration) bool {
 	return slices.ContainsFunc(m.wait.arrivals, func(waiting arrival) bool {
-		return position.isBefore(waiting.end.cursor) && now.Sub(waiting.at) >= renewalInterval
+		return position.isBefore(waiting.end.cursor) && now.Sub(waiting.at) >= duration
 	})
+}
+
+// isProposerSupplied reports whether the proposer's own stream has lately been faster than this validator's, and has missed no entry.
+func (m *inboundChannel) isProposerSupplied(now time.Time, head *ledger.Version) bool {
+	return now.Sub(m.overtakenAt) < renewalInterval && !now.Before(m.offersUntil) &&
+		!m.hasWaited(now, getCursor(head, m.source), deliveryInterval)
 }
 
 // isStarved reports whether blocks have stopped serving the channel, so that the proposer may have missed a broadcast.
@@ -48,16 +54,17 @@ func (m *inboundChannel) isStarved(now time.Time) bool {
 	return len(m.wait.arrivals) > 0 && now.Sub(m.wait.getWaitingSince()) >= renewalInterval
 }
 
-// sendOffers sends the proposer the light and the starved channels, and repeats an entry on a new head once per deliveryInterval. It
-// broadcasts the entries of a heavy channel that no broadcast has had, if this validator is its first relayer or one is late.
+// sendOffers offers the proposer the starved channels, and the light ones that its own stream does not supply. It repeats an entry on a
+// new head once per deliveryInterval. It broadcasts the entries of a heavy channel that no broadcast has had, if this validator is its
+// first relayer or one has waited for renewalInterval.
 func (r *Relay) sendOffers(now time.Time, proposer peer.ID, head *ledger.Version) (tickAt time.Time) {
 	if r.offeredTo != proposer || (r.offeredOn != head && now.Sub(r.offeredAt) >= deliveryInterval) {
 		r.offeredTo, r.offeredOn, r.offeredAt = proposer, head, now
 		clear(r.offered)
 	}
-	r.sendOffer([]peer.ID{proposer}, &Message{Offer: r.takeUnoffered(head, r.offered, MaxCreditLimit, func(channel *inboundChannel) bool {
-		return channel.isOffering(now) && (!channel.isHeavy(now) || channel.isStarved(now))
-	})})
+	r.offerSlices([]peer.ID{proposer}, r.takeUnoffered(head, r.offered, MaxCreditLimit, func(channel *inboundChannel) bool {
+		return channel.isOffering(now) && (channel.isStarved(now) || (!channel.isHeavy(now) && !channel.isProposerSupplied(now, head)))
+	}))
 	if !slices.ContainsFunc(r.inbound, func(channel *inboundChannel) bool { return channel != nil && channel.isHeavy(now) }) {
 		return time.Time{}
 	}
@@ -67,7 +74,7 @@ func (r *Relay) sendOffers(now time.Time, proposer peer.ID, head *ledger.Version
 	}
 	offer := r.takeUnoffered(head, r.broadcast, broadcastCreditLimit, func(channel *inboundChannel) bool {
 		return channel.isOffering(now) && channel.isHeavy(now) &&
-			(now.Before(channel.broadcastsUntil) || channel.isLate(now, r.broadcast[channel.source].cursor))
+			(now.Before(channel.broadcastsUntil) || channel.hasWaited(now, r.broadcast[channel.source].cursor, renewalInterval))
 	})
 	if len(offer) > 0 {
 		r.broadcastAt = now
@@ -88,17 +95,20 @@ func (r *Relay) takeUnoffered(
 		}
 		for _, segment := range known.dropKnownSegments(selected.segments[:selected.selectedCount]) {
 			offer = append(offer, trimSlice(segment, known.cursor.Index))
-			*sent = progress{getEnd(&segment), getAcknowledgement(&segment)}
+			*sent = getEndProgress(&segment)
 		}
 	}
 	return offer[:min(len(offer), protocol.MaxBlockSlices)]
 }
 
-// sendOffer skips this validator, and an offer without slices.
+// sendOffer skips an offer without slices.
 func (r *Relay) sendOffer(recipients []peer.ID, message *Message) {
-	if len(message.Offer) == 0 {
-		return
+	if len(message.Offer) > 0 {
+		r.sendToOthers(recipients, message)
 	}
+}
+
+func (r *Relay) sendToOthers(recipients []peer.ID, message *Message) {
 	payload := codec.Encode(message)
 	for _, recipient := range recipients {
 		if recipient != r.config.Self {

@@ -115,8 +115,8 @@ func (r *Relay) listWaitingSegments(now time.Time) (segments []protocol.Slice) {
 	return segments
 }
 
-// OfferWaitingCredits sends members the credits that have waited longest, which proves to them that a block is due. It
+// OfferWaitingCredits offers members the credits that have waited longest, which proves to them that a block is due. It
 // sends nothing while only an unfinalized block holds them.
 func (r *Relay) OfferWaitingCredits(now time.Time, members []peer.ID) {
-	r.sendOffer(members, &Message{Offer: r.listWaitingSegments(now)})
+	r.offerSlices(members, r.listWaitingSegments(now))
 }

@@ -162,7 +162,8 @@ func FuzzMessage(f *testing.F) {
 	slice := protocol.Slice{Entries: []protocol.OutboxEntry{{Amount: 1}}}
 	slice.Source.Certificate.Vote.Kind = protocol.VoteFinalize
 	codectest.Fuzz(f, &Message{Subscription: &Subscription{StreamID: 1}},
-		&Message{Delivery: &Delivery{Slice: &slice}}, &Message{Offer: []protocol.Slice{slice}})
+		&Message{Delivery: &Delivery{Slice: &slice}}, &Message{Offer: []protocol.Slice{slice}},
+		&Message{Announcement: []ChannelProgress{{Source: 1}}}, &Message{Request: []ChannelProgress{{Source: 1}}})
 }
 
 func TestRelayersKeepTheirMembersOnAnIdleChannel(t *testing.T) {

@@ -75,8 +75,8 @@ func (r *Relay) RestoreEntries(proposed []protocol.Slice, omitted []EntryRange) 
 func (r *Relay) checkRanges(ranges []EntryRange) error {
 	var entryCount uint64
 	for _, named := range ranges {
-		if int(named.Source) >= len(r.inbound) || r.inbound[named.Source] == nil {
-			return fmt.Errorf("%w %d as the source of omitted entries", protocol.ErrUnknownShard, named.Source)
+		if _, err := r.getInboundChannel(named.Source); err != nil {
+			return err
 		}
 		if named.EndIndex <= named.FirstIndex || named.EndIndex-named.FirstIndex > protocol.MaxBlockCredits-entryCount {
 			return fmt.Errorf("range from %d to %d is empty, or exceeds the block's %d credits",

@@ -55,7 +55,8 @@ func (c channelCensor) Handle(now time.Time, from peer.ID, topic peer.Topic, pay
 	if topic == peer.TopicRelay && codec.Decode(payload, &message) == nil && message.Subscription == nil {
 		isCensored := func(slice protocol.Slice) bool { return slice.Source.Header.Shard == c.source.id }
 		message.Offer = slices.DeleteFunc(message.Offer, isCensored)
-		if c.source.hostsByID[from][0].shard == c.source || (message.Delivery == nil && len(message.Offer) == 0) {
+		isEmpty := message.Delivery == nil && len(message.Offer)+len(message.Announcement)+len(message.Request) == 0
+		if c.source.hostsByID[from][0].shard == c.source || isEmpty {
 			return nil
 		}
 		payload = codec.Encode(&message)
