@@ -61,13 +61,14 @@ func TestOutstandingInlineBatchesStayWithinTheirLimit(t *testing.T) {
 }
 
 func TestGatewayOfABusyShardBroadcastsItsBatches(t *testing.T) {
-	for rate, isPreferred := range map[int]bool{maxInlineRate * 3 / 4: true, maxInlineRate * 3 / 2: false} {
+	for _, rate := range []int{maxInlineRate * 3 / 4, maxInlineRate * 3 / 2, maxLeaderFeedRate * 3 / 4, maxLeaderFeedRate * 3 / 2} {
 		f := newFixtureWithLeader(t)
 		for sender := range 30 {
 			f.sendBatch(sender, rate/10)
 			f.advanceTime(100 * time.Millisecond)
 			f.commitBlock(rate)
 		}
-		require.Equal(t, isPreferred, f.IsLeaderPreferred(f.now), "%d transactions per second", rate)
+		require.Equal(t, rate < maxInlineRate, f.canSendInline(f.now, 1), "%d transactions per second", rate)
+		require.Equal(t, rate < maxLeaderFeedRate, f.IsLeaderPreferred(f.now), "%d transactions per second", rate)
 	}
 }
