@@ -220,9 +220,22 @@ func TestLoneSignerOfAnOrderVotesAgainOnceTheShardHasBypassedIt(t *testing.T) {
 			s, order := stallUntilIntactValidatorReturns(t, 24*time.Hour)
 			participants := slices.Clone(s.validators[:3])
 			hasSigned := func(h *host) bool { return h.process != nil && h.process.newestVotes != sentVotes{} }
-			s.restartWithOrder(order, participants...)
+			// The shard needs both complete logs in order to bypass the order, so the third validator must not be the signer. It
+			// consents first, and receives the other consents more than a grace period late.
+			intact, isDelayed := participants[2], true
+			s.restartWithOrder(order, intact)
+			s.RunFor(time.Second)
+			s.network.addRule(disasterPeriod, func(_, to *host) time.Duration {
+				if isDelayed && to == intact {
+					return 400 * time.Millisecond
+				}
+				return 0
+			})
+			s.restartWithOrder(order, participants[:2]...)
 			require.True(t, s.RunUntil(3*time.Second, func() bool { return slices.ContainsFunc(participants, hasSigned) }))
 			signer := participants[slices.IndexFunc(participants, hasSigned)]
+			require.NotEqual(t, intact.name, signer.name)
+			isDelayed = false
 			others := slices.DeleteFunc(participants, func(h *host) bool { return h == signer })
 			s.restartWithOrder(nil, others...)
 			if !keepsOrder {
