@@ -37,8 +37,9 @@ import (
 )
 
 var (
-	capacityMembers   = flag.Int("capacity-members", 1, "validators of BenchmarkCapacity, which share the process's cores equally")
-	capacityTransfers = flag.Int("capacity-transfers", 1_000_000, "transfers of each run of BenchmarkCapacity")
+	capacityMembers   = flag.Int("capacity-members", 1, "validators of each shard, which share the process's cores equally")
+	capacityShards    = flag.Int("capacity-shards", 1, "shards of BenchmarkCapacity; a third of the transfers cross if there are several")
+	capacityTransfers = flag.Int("capacity-transfers", 1_000_000, "transfers of each shard in a run of BenchmarkCapacity")
 	capacityRoundTrip = flag.Duration("capacity-round-trip", 0, "round trip between the validators of BenchmarkCapacity")
 )
 
@@ -50,33 +51,51 @@ const (
 // capacityLoad is the signed batches of each gateway. A sender has one gateway.
 type capacityLoad struct {
 	network  *ledgertest.Network
-	payloads [capacityGateways][][]byte
-	gateways map[protocol.Hash]int // By batch ID.
+	payloads [][capacityGateways][][]byte // By shard.
+	gateways map[protocol.Hash]int        // By batch ID.
 }
 
 // getCapacityLoad returns the traffic of scenarios/realistic-shard.toml, without new accounts.
 var getCapacityLoad = sync.OnceValue(func() *capacityLoad {
 	network := ledgertest.NewNetwork(ledgertest.Options{
-		ShardCount: 1, Stakes: slices.Repeat([]uint64{10}, *capacityMembers), AccountCount: capacityAccounts, Balance: 1e11, Fee: 1,
-		Time: protocol.NewTimestamp(time.Now()),
+		ShardCount: *capacityShards, Stakes: slices.Repeat([]uint64{10}, *capacityMembers), AccountCount: capacityAccounts, Balance: 1e11,
+		Fee: 1, Time: protocol.NewTimestamp(time.Now()),
 	})
-	accounts, random := make([]ledgertest.Account, capacityAccounts), rand.New(rand.NewPCG(1, 1))
-	for index := range accounts {
-		accounts[index] = network.GetAccount(0, index)
+	load := &capacityLoad{network: network, gateways: map[protocol.Hash]int{}}
+	accounts := make([][capacityAccounts]ledgertest.Account, *capacityShards)
+	for shard := range accounts {
+		for index := range capacityAccounts {
+			accounts[shard][index] = network.GetAccount(protocol.ShardID(shard), index)
+		}
 	}
+	for shard := range accounts {
+		load.addShard(accounts, shard)
+	}
+	return load
+})
+
+func (load *capacityLoad) addShard(accountsByShard [][capacityAccounts]ledgertest.Account, shard int) {
+	network, accounts, random := load.network, &accountsByShard[shard], rand.New(rand.NewPCG(1, 1+uint64(shard)))
 	drawAccount := func() int {
 		if random.Float64() < 0.3 {
 			return 1 + random.IntN(1+random.IntN(capacityFirms))
 		}
 		return 1 + random.IntN(capacityAccounts-1)
 	}
+	drawRecipient := func() protocol.Address {
+		if shardCount := len(accountsByShard); shardCount > 1 && random.IntN(3) == 0 {
+			return accountsByShard[(shard+1+random.IntN(shardCount-1))%shardCount][drawAccount()].Address
+		}
+		return accounts[drawAccount()].Address
+	}
 	nonces, keyCounts := make([]uint64, capacityAccounts), make([]uint64, capacityAccounts)
-	load, contents := &capacityLoad{network: network, gateways: map[protocol.Hash]int{}}, [capacityGateways][]protocol.TransactionContent{}
+	var contents [capacityGateways][]protocol.TransactionContent
+	var payloads [capacityGateways][][]byte
 	for index := range *capacityTransfers {
 		sender := drawAccount()
 		content := protocol.TransactionContent{
 			Network: network.ID, Sender: accounts[sender].Address, Key: accounts[sender].Key.PublicKey(),
-			Recipient: accounts[drawAccount()].Address, ValidUntil: network.Genesis.Time.Add(time.Hour), Payload: make([]byte, 16),
+			Recipient: drawRecipient(), ValidUntil: network.Genesis.Time.Add(time.Hour), Payload: make([]byte, 16),
 			Amount: 1 + random.Uint64N(100_000), HasMaxFee: true, MaxFee: 1,
 		}
 		if index%2 == 0 {
@@ -93,11 +112,11 @@ var getCapacityLoad = sync.OnceValue(func() *capacityLoad {
 	var mutex sync.Mutex
 	for gateway := range contents {
 		chunks := slices.Collect(slices.Chunk(contents[gateway], capacityBatchTransfers))
-		load.payloads[gateway] = make([][]byte, len(chunks))
+		payloads[gateway] = make([][]byte, len(chunks))
 		for index, chunk := range chunks {
 			signers.Go(func() {
 				batch := signBatch(network, chunk)
-				load.payloads[gateway][index] = slices.Clone(codec.Encode(batch))
+				payloads[gateway][index] = slices.Clone(codec.Encode(batch))
 				mutex.Lock()
 				defer mutex.Unlock()
 				load.gateways[batch.ComputeID()] = gateway
@@ -105,8 +124,8 @@ var getCapacityLoad = sync.OnceValue(func() *capacityLoad {
 		}
 	}
 	signers.Wait()
-	return load
-})
+	load.payloads = append(load.payloads, payloads)
+}
 
 func signBatch(network *ledgertest.Network, contents []protocol.TransactionContent) *mempool.Batch {
 	transactions := make([]*protocol.Transaction, len(contents))
@@ -130,6 +149,7 @@ func newHintedBatch(transactions []*protocol.Transaction) *mempool.Batch {
 // capacityMember is a validator whose connections are channels. It implements peer.Network and peer.Instances.
 type capacityMember struct {
 	id      peer.ID
+	shard   protocol.ShardID
 	loop    *eventloop.Loop
 	replica *replica.Replica
 	links   map[peer.ID]chan delayedMessage
@@ -155,14 +175,14 @@ func (*capacityMember) IsInstanceConnected(peer.ID, peer.InstanceID) bool { retu
 
 func getGatewayID(gateway int) peer.ID { return peer.ID{1, byte(gateway)} }
 
-func openCapacityMember(b *testing.B, network *ledgertest.Network, index int) *capacityMember {
-	directory, nodeKey, logger := b.TempDir(), network.GetNodeKey(0, index), slog.New(slog.DiscardHandler)
+func openCapacityMember(b *testing.B, network *ledgertest.Network, shard protocol.ShardID, index int) *capacityMember {
+	directory, nodeKey, logger := b.TempDir(), network.GetNodeKey(shard, index), slog.New(slog.DiscardHandler)
 	signerDirectory, random := filepath.Join(directory, "signer"), rand.New(rand.NewPCG(1, uint64(index)))
-	require.NoError(b, provision.CreateValidatorSigner(vfs.Default, signerDirectory, nodeKey, network.GetConsensusKey(0, index)))
+	require.NoError(b, provision.CreateValidatorSigner(vfs.Default, signerDirectory, nodeKey, network.GetConsensusKey(shard, index)))
 	signer, err := keys.LoadSigner(vfs.Default, signerDirectory)
 	require.NoError(b, err)
 	m := &capacityMember{
-		id: nodeKey.PublicKey(), loop: eventloop.New(logger, prometheus.NewRegistry()), links: map[peer.ID]chan delayedMessage{},
+		id: nodeKey.PublicKey(), shard: shard, loop: eventloop.New(logger, prometheus.NewRegistry()), links: map[peer.ID]chan delayedMessage{},
 	}
 	var gatewayIDs []peer.ID
 	for gateway := range m.windows {
@@ -172,14 +192,15 @@ func openCapacityMember(b *testing.B, network *ledgertest.Network, index int) *c
 		}
 		gatewayIDs = append(gatewayIDs, getGatewayID(gateway))
 	}
-	coreCount := max(1, runtime.GOMAXPROCS(0) / *capacityMembers)
+	coreCount := max(1, runtime.GOMAXPROCS(0) / *capacityMembers / len(network.Genesis.Shards))
 	m.replica, err = replica.Open(time.Now(), replica.Config{
 		Chain: chain.Config{
 			FS: vfs.Default, Directory: directory, Genesis: network.Genesis, Executor: m.loop, Logger: logger, CoreCount: coreCount,
-			LoadAllocations: func() (protocol.AllocationReader, error) { return network.Allocations[0], nil }, ShouldOmitReceipts: true,
+			LoadAllocations: func() (protocol.AllocationReader, error) { return network.Allocations[shard], nil },
+			Shard:           shard, ShouldOmitReceipts: true,
 		},
 		Directory: discovery.Config{
-			Genesis: network.Genesis, Key: nodeKey, Address: "127.0.0.1:1", Followers: gatewayIDs, FS: vfs.Default,
+			Genesis: network.Genesis, Shard: shard, Key: nodeKey, Address: "127.0.0.1:1", Followers: gatewayIDs, FS: vfs.Default,
 			Path: filepath.Join(directory, "directory"), Network: m, Executor: m.loop, Random: random, Logger: logger,
 		},
 		Signer: signer, SignerDirectory: signerDirectory, ReadCreationTime: readCreationTime, Network: m, Instances: m,
@@ -195,6 +216,7 @@ func (m *capacityMember) startMember(ctx context.Context, tasks *sync.WaitGroup,
 	for _, target := range members {
 		link := make(chan delayedMessage, 4096)
 		m.links[target.id] = link
+		linkRoute := peer.Route{IsKnown: true, IsRelayOnly: target.shard != m.shard}
 		tasks.Go(func() {
 			for {
 				select {
@@ -202,7 +224,7 @@ func (m *capacityMember) startMember(ctx context.Context, tasks *sync.WaitGroup,
 					return
 				case message := <-link:
 					time.Sleep(time.Until(message.dueAt))
-					_ = target.loop.Deliver(ctx, m.id, route, message.topic, message.payload) // It fails only with ctx.
+					_ = target.loop.Deliver(ctx, m.id, linkRoute, message.topic, message.payload) // It fails only with ctx.
 				}
 			}
 		})
@@ -214,7 +236,7 @@ func (m *capacityMember) startMember(ctx context.Context, tasks *sync.WaitGroup,
 			}
 		}
 	})
-	for gateway, payloads := range load.payloads {
+	for gateway, payloads := range load.payloads[m.shard] {
 		tasks.Go(func() {
 			for _, payload := range payloads {
 				select {
@@ -229,7 +251,7 @@ func (m *capacityMember) startMember(ctx context.Context, tasks *sync.WaitGroup,
 	tasks.Go(func() { m.loop.Run(ctx, m.replica) })
 }
 
-// capacitySample is the progress of the first member.
+// capacitySample is the progress of the first member of each shard, summed.
 type capacitySample struct {
 	at                        time.Time
 	cpuTime                   time.Duration
@@ -244,30 +266,39 @@ func (s capacitySample) addClocks() capacitySample {
 }
 
 // BenchmarkCapacity saturates real validators, with their signature checks, agreement and fsyncs, from gateways that cost nothing. It
-// omits TLS, feeds and other shards, and measures from a fifth of the transfers to nine tenths. Run it with -benchtime 1x.
+// omits TLS and feeds, and measures from a fifth of the transfers to nine tenths. Run it with -benchtime 1x.
 func BenchmarkCapacity(b *testing.B) { measureCapacity(b, getCapacityLoad()) }
 
 func measureCapacity(b *testing.B, load *capacityLoad) {
 	var members []*capacityMember
 	for index := range *capacityMembers {
-		members = append(members, openCapacityMember(b, load.network, index))
+		for shard := range load.payloads {
+			members = append(members, openCapacityMember(b, load.network, protocol.ShardID(shard), index))
+		}
 	}
 	ctx, stop := context.WithTimeout(b.Context(), 5*time.Minute)
 	defer stop()
 	var current, first, last capacitySample
 	var skippedCount atomic.Int64
-	members[0].replica.Chain().OnCommit(func(_ time.Time, results []*ledger.Result, _ *protocol.CertifiedHeader) {
+	var mutex sync.Mutex
+	totalCount := *capacityTransfers * len(load.payloads)
+	countTransfers := func(_ time.Time, results []*ledger.Result, _ *protocol.CertifiedHeader) {
+		mutex.Lock()
+		defer mutex.Unlock()
 		for _, result := range results {
 			current.transferCount, current.blockCount = current.transferCount+len(result.Block.Body.Transactions), current.blockCount+1
 			skippedCount.Add(int64(len(result.Skipped)))
 		}
-		if first.at.IsZero() && current.transferCount >= *capacityTransfers/5 {
+		if first.at.IsZero() && current.transferCount >= totalCount/5 {
 			first = current.addClocks()
-		} else if last.at.IsZero() && current.transferCount >= *capacityTransfers*9/10 {
+		} else if last.at.IsZero() && current.transferCount >= totalCount*9/10 {
 			last = current.addClocks()
 			stop()
 		}
-	})
+	}
+	for _, member := range members[:len(load.payloads)] {
+		member.replica.Chain().OnCommit(countTransfers)
+	}
 	runtime.GC()
 	var tasks sync.WaitGroup
 	for _, member := range members {
@@ -281,7 +312,7 @@ func measureCapacity(b *testing.B, load *capacityLoad) {
 	require.NotZero(b, last.transferCount, "the run has timed out")
 	transferCount := float64(last.transferCount - first.transferCount)
 	b.ReportMetric(transferCount/last.at.Sub(first.at).Seconds(), "transfers/s")
-	b.ReportMetric(float64((last.cpuTime-first.cpuTime).Microseconds())/transferCount/float64(len(members)), "cpu-us/transfer")
+	b.ReportMetric(float64((last.cpuTime-first.cpuTime).Microseconds())/transferCount/float64(*capacityMembers), "cpu-us/transfer")
 	b.ReportMetric(transferCount/float64(last.blockCount-first.blockCount), "transfers/block")
 	b.ReportMetric(0, "ns/op")
 }

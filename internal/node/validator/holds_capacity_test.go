@@ -40,6 +40,7 @@ func buildHoldLoad(b *testing.B) *capacityLoad {
 	}
 	var open []openHold
 	load, state := &capacityLoad{network: network, gateways: map[protocol.Hash]int{}}, network.NewState(b, 0)
+	load.payloads = make([][capacityGateways][][]byte, 1)
 	random, validUntil := rand.New(rand.NewPCG(1, 1)), network.Genesis.Time.Add(time.Hour)
 	for range *capacityTransfers / holdBatchTransactions {
 		contents, firms := make([]protocol.TransactionContent, holdBatchTransactions), []*ledgertest.Account{}
@@ -79,7 +80,7 @@ func buildHoldLoad(b *testing.B) *capacityLoad {
 		}
 		require.Empty(b, firms)
 		batch := newHintedBatch(transactions)
-		load.payloads[0], load.gateways[batch.ComputeID()] = append(load.payloads[0], slices.Clone(codec.Encode(batch))), 0
+		load.payloads[0][0], load.gateways[batch.ComputeID()] = append(load.payloads[0][0], slices.Clone(codec.Encode(batch))), 0
 	}
 	return load
 }
