@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"flag"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"runtime"
@@ -37,10 +38,11 @@ import (
 )
 
 var (
-	capacityMembers   = flag.Int("capacity-members", 1, "validators of each shard, which share the process's cores equally")
-	capacityShards    = flag.Int("capacity-shards", 1, "shards of BenchmarkCapacity; a third of the transfers cross if there are several")
-	capacityTransfers = flag.Int("capacity-transfers", 1_000_000, "transfers of each shard in a run of BenchmarkCapacity")
-	capacityRoundTrip = flag.Duration("capacity-round-trip", 0, "round trip between the validators of BenchmarkCapacity")
+	capacityMembers      = flag.Int("capacity-members", 1, "validators of each shard, which share the process's cores equally")
+	capacityShards       = flag.Int("capacity-shards", 1, "shards of BenchmarkCapacity; a third of the transfers cross if there are several")
+	capacityTransfers    = flag.Int("capacity-transfers", 1_000_000, "transfers of each shard in a run of BenchmarkCapacity")
+	capacityZipfExponent = flag.Float64("capacity-zipf-exponent", 1, "of the firms' shares of the traffic; 3 resembles the union's busiest shard")
+	capacityRoundTrip    = flag.Duration("capacity-round-trip", 0, "round trip between the validators of BenchmarkCapacity")
 )
 
 const (
@@ -74,11 +76,29 @@ var getCapacityLoad = sync.OnceValue(func() *capacityLoad {
 	return load
 })
 
+// cumulativeWeights holds the sum of the weights up to each index.
+type cumulativeWeights []float64
+
+func (w cumulativeWeights) drawIndex(random *rand.Rand) int {
+	index, _ := slices.BinarySearch(w, random.Float64()*w[len(w)-1])
+	return index
+}
+
+func computeFirmWeights() (weights cumulativeWeights) {
+	sum := 0.0
+	for index := range capacityFirms {
+		sum += math.Pow(float64(1+index), -*capacityZipfExponent)
+		weights = append(weights, sum)
+	}
+	return weights
+}
+
 func (load *capacityLoad) addShard(accountsByShard [][capacityAccounts]ledgertest.Account, shard int) {
 	network, accounts, random := load.network, &accountsByShard[shard], rand.New(rand.NewPCG(1, 1+uint64(shard)))
+	firmWeights := computeFirmWeights()
 	drawAccount := func() int {
 		if random.Float64() < 0.3 {
-			return 1 + random.IntN(1+random.IntN(capacityFirms))
+			return 1 + firmWeights.drawIndex(random)
 		}
 		return 1 + random.IntN(capacityAccounts-1)
 	}
