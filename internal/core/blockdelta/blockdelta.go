@@ -36,7 +36,7 @@ func Compute(candidates, executed *protocol.Body) *Delta {
 	d.SkippedSlices = listSkipped(candidates.Slices, executed.Slices, func(candidate, kept *protocol.Slice) bool {
 		trimmedCount := kept.FirstIndex - candidate.FirstIndex
 		trimmed, isValid := trimSlice(*candidate, trimmedCount)
-		if !isValid || trimmed.Source.Header != kept.Source.Header || !isEqual(&trimmed, kept) {
+		if !isValid || trimmed.Source.Header != kept.Source.Header || !isEqualSlice(trimmed, *kept) {
 			return false
 		}
 		d.TrimmedCounts = append(d.TrimmedCounts, trimmedCount)
@@ -50,6 +50,14 @@ func isEqual[Value any, Pointer interface {
 	codec.Value
 }](first, second Pointer) bool {
 	return bytes.Equal(codec.Encode(first), codec.Encode(second))
+}
+
+// isEqualSlice encodes no entries that both slices share, as a candidate and its execution do.
+func isEqualSlice(first, second protocol.Slice) bool {
+	if len(first.Entries) > 0 && len(first.Entries) == len(second.Entries) && &first.Entries[0] == &second.Entries[0] {
+		first.Entries, second.Entries = nil, nil
+	}
+	return isEqual(&first, &second)
 }
 
 // listSkipped returns the indexes of the candidates that the subsequence kept lacks.

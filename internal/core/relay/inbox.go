@@ -14,6 +14,9 @@ const (
 	// segmentEntries is the size of the largest delivered slice, and the size up to which small ones merge.
 	segmentEntries = 2048
 	maxSegments    = 64
+	// An array of entries holds about slicesPerArray slices, or maxArrayEntries.
+	slicesPerArray  = 16
+	maxArrayEntries = 4 * segmentEntries
 	// maxSliceEntries bounds a received slice, and thereby a segment. A selection takes up to MaxCreditLimit
 	// credits, one more segment and the channels' shares, which together must not exceed protocol.MaxBlockCredits.
 	maxSliceEntries = protocol.MaxBlockCredits - 2*MaxCreditLimit
@@ -27,6 +30,8 @@ type inbox struct {
 	segments []protocol.Slice
 	frontier protocol.Frontier
 	document *protocol.StakeDocument
+	// unusedEntries follows the entries of the newest segment in their array, so consecutive segments usually join without a copy.
+	unusedEntries []protocol.OutboxEntry
 	// overtaken is the buffer that an unfinalized block has passed. It is restored if that block is abandoned.
 	overtaken *inbox
 }
@@ -100,6 +105,7 @@ func (b *inbox) align(committed, head *ledger.Version) {
 	case b.overtaken == nil && len(b.segments) > 0 && b.getEnd().isBefore(cursor):
 		b.overtaken = new(*b)
 	}
+	b.unusedEntries = nil // overtaken can extend its segments.
 	b.segments, b.frontier, b.document = nil, head.Inboxes[b.source], head.PeerDocuments[b.source]
 }
 
@@ -133,9 +139,16 @@ func (b *inbox) containsPosition(position Position) bool {
 	return false
 }
 
-// cloneSlice returns a copy that keeps neither the message of slice nor its trimmed entries in memory.
-func cloneSlice(slice protocol.Slice) protocol.Slice {
-	slice.Source.Certificate.Signers, slice.Entries = slices.Clone(slice.Source.Certificate.Signers), slices.Clone(slice.Entries)
+// copySlice returns a copy that keeps neither the message of slice nor its trimmed entries in memory. Only joinEntries may use the
+// capacity of its entries.
+func (b *inbox) copySlice(slice protocol.Slice) protocol.Slice {
+	slice.Source.Certificate.Signers = slices.Clone(slice.Source.Certificate.Signers)
+	count := len(slice.Entries)
+	if count > len(b.unusedEntries) {
+		b.unusedEntries = make([]protocol.OutboxEntry, max(count, min(slicesPerArray*count, maxArrayEntries)))
+	}
+	copy(b.unusedEntries, slice.Entries)
+	slice.Entries, b.unusedEntries = b.unusedEntries[:count], b.unusedEntries[count:]
 	protocol.CopyReferences(slice.Entries)
 	return slice
 }
@@ -151,8 +164,24 @@ func trimSlice(slice protocol.Slice, index uint64) protocol.Slice {
 // joinSlices returns the entries of both under the proof of second, which must start at the end of first.
 func joinSlices(first, second protocol.Slice) protocol.Slice {
 	second.FirstIndex = first.FirstIndex
-	second.Entries = slices.Concat(first.Entries, second.Entries)
+	second.Entries = joinEntries(first.Entries, second.Entries)
 	return second
+}
+
+// areAdjacent reports whether joinEntries needs no copy.
+func areAdjacent(first, second []protocol.OutboxEntry) bool {
+	return len(first) == 0 || len(second) == 0 || (len(first)+len(second) <= cap(first) && &first[:len(first)+1][len(first)] == &second[0])
+}
+
+// joinEntries returns the concatenation of first and second, and writes to the array of neither.
+func joinEntries(first, second []protocol.OutboxEntry) []protocol.OutboxEntry {
+	switch {
+	case len(first) == 0:
+		return second
+	case areAdjacent(first, second):
+		return first[:len(first)+len(second)]
+	}
+	return slices.Concat(first, second)
 }
 
 // add verifies and buffers slice. It ignores one that adds nothing or exceeds the window or maxSliceEntries,
@@ -176,7 +205,7 @@ func (b *inbox) add(slice protocol.Slice, committed, head *ledger.Version) error
 	if err != nil {
 		return err
 	}
-	slice, b.frontier = cloneSlice(slice), frontier
+	slice, b.frontier = b.copySlice(slice), frontier
 	if slice.NextDocument != nil {
 		b.document = slice.NextDocument
 	}

@@ -45,7 +45,7 @@ func (r *Relay) OmitBroadcastEntries(collected []protocol.Slice) (omitted []Entr
 }
 
 // RestoreEntries reverses OmitBroadcastEntries on a copy of proposed. It fails with *MissingEntriesError if it can succeed later.
-// Each slice has at most one range, and omitted is in the order of proposed, so each entry is copied once.
+// Each slice has at most one range, and omitted is in the order of proposed. The result can share entries with the inboxes.
 func (r *Relay) RestoreEntries(proposed []protocol.Slice, omitted []EntryRange) ([]protocol.Slice, error) {
 	r.alignInboxes()
 	if err := r.checkRanges(omitted); err != nil {
@@ -66,8 +66,7 @@ func (r *Relay) RestoreEntries(proposed []protocol.Slice, omitted []EntryRange) 
 		}
 		slice := &remaining[index]
 		remaining = remaining[index+1:]
-		entries := make([]protocol.OutboxEntry, 0, int(named.EndIndex-named.FirstIndex)+len(slice.Entries))
-		slice.FirstIndex, slice.Entries = named.FirstIndex, append(r.inbound[named.Source].appendRange(entries, named), slice.Entries...)
+		slice.FirstIndex, slice.Entries = named.FirstIndex, slices.Clip(joinEntries(r.inbound[named.Source].getRange(named), slice.Entries))
 	}
 	return restored, nil
 }
@@ -116,13 +115,21 @@ func (b *inbox) holdsRange(named EntryRange) bool {
 	return len(b.segments) > 0 && b.segments[0].FirstIndex <= named.FirstIndex && named.EndIndex <= b.frontier.Size
 }
 
-// appendRange requires holdsRange.
-func (b *inbox) appendRange(entries []protocol.OutboxEntry, named EntryRange) []protocol.OutboxEntry {
+// getRange requires holdsRange.
+func (b *inbox) getRange(named EntryRange) (entries []protocol.OutboxEntry) {
+	var parts [][]protocol.OutboxEntry
 	for index := range b.segments {
 		segment := &b.segments[index]
 		if first, end := max(segment.FirstIndex, named.FirstIndex), min(getEnd(segment).Index, named.EndIndex); first < end {
-			entries = append(entries, segment.Entries[first-segment.FirstIndex:end-segment.FirstIndex]...)
+			part := segment.Entries[first-segment.FirstIndex : end-segment.FirstIndex]
+			if !areAdjacent(entries, part) {
+				parts, entries = append(parts, entries), nil
+			}
+			entries = joinEntries(entries, part)
 		}
 	}
-	return entries
+	if len(parts) == 0 {
+		return entries
+	}
+	return slices.Concat(append(parts, entries)...)
 }
