@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"unsafe"
+	"math/bits"
 
 	"github.com/nalora/nalora/protocol/codec"
 	"github.com/nalora/nalora/protocol/signature"
@@ -15,6 +15,8 @@ import (
 //   - the sender's key hash, unless packedFirstKey is set;
 //   - the key and its half of the hint, or with packedRepeatedKey the 16-bit index of an earlier transaction that has them;
 //   - the recipient, or with packedRepeatedRecipient such an index;
+//   - the amount and the nonce, as they are encoded;
+//   - ValidUntil without the leading bytes that it shares with the previous transaction, whose number is the upper half of the flags;
 //   - a varint length and the remainder of the encoding;
 //   - the first half of the hint.
 const (
@@ -22,12 +24,15 @@ const (
 	packedFirstKey
 	packedRepeatedKey
 	packedRepeatedRecipient
-	packedFlagsEnd
+	sharedBytesShift = iota
 )
 
 const (
-	keyHashOffset = senderOffset + 2
-	halfHintBytes = signature.HintBytes / 2
+	keyHashOffset  = senderOffset + 2
+	halfHintBytes  = signature.HintBytes / 2
+	timestampBytes = 8
+	// minPackedBytes is the flags, two indexes, three varints, a signature and half a hint.
+	minPackedBytes = 1 + 2*2 + 3 + len(Signature{}) + halfHintBytes
 	// MaxPackingOverhead is the number of bytes by which a packed transaction can exceed its encoding.
 	MaxPackingOverhead = 3 + signature.HintBytes
 )
@@ -39,32 +44,6 @@ type PackedTransactions struct {
 	Hints        []signature.Hint // One per transaction. Nil is encoded as zeros.
 	// Storage, if not nil, receives what is decoded. That overwrites the transactions which it has received before.
 	Storage *TransactionStorage
-}
-
-// TransactionStorage is reusable memory for decoded transactions. The zero value is empty.
-type TransactionStorage struct {
-	records   []Transaction
-	pointers  []*Transaction
-	hints     []signature.Hint
-	encodings []byte
-}
-
-// CountBytes returns the size of s.
-func (s *TransactionStorage) CountBytes() int {
-	return cap(s.records)*int(unsafe.Sizeof(Transaction{})+unsafe.Sizeof(&Transaction{})+signature.HintBytes) + cap(s.encodings)
-}
-
-// resizeSlice returns length elements with unspecified values.
-func resizeSlice[Element any](previous []Element, length int) []Element {
-	if length > cap(previous) {
-		return make([]Element, length, max(length, cap(previous)+cap(previous)/2))
-	}
-	return previous[:length]
-}
-
-func (s *TransactionStorage) resize(count, byteCount int) {
-	s.records, s.pointers = resizeSlice(s.records, count), resizeSlice(s.pointers, count)
-	s.hints, s.encodings = resizeSlice(s.hints, count), resizeSlice(s.encodings, byteCount)
 }
 
 // CountEncodedBytes returns the sum of the lengths of the transactions' encodings.
@@ -84,14 +63,14 @@ func (p *PackedTransactions) CodeWithLimit(c *codec.Codec, limit int) {
 	switch {
 	case !c.IsDecoding():
 		c.Reset(p.appendPacked(input))
-	case count > len(input)/len(Signature{}) || byteCount > uint64(len(input)+count*amountOffset):
+	case count > len(input)/minPackedBytes || byteCount > uint64(len(input)+count*amountOffset):
 		c.Failf("%d bytes cannot hold %d transactions of %d bytes", len(input), count, byteCount)
 	case c.Err() == nil:
 		storage := cmp.Or(p.Storage, new(TransactionStorage))
-		storage.resize(count, int(byteCount))
-		p.Transactions, p.Hints = storage.pointers, storage.hints
-		decoder := unpacker{input: input, output: storage.encodings}
-		if index := decoder.unpackAll(p, storage.records); index < count {
+		storage.reserveCapacity(count, int(byteCount))
+		p.Transactions, p.Hints = storage.pointers[:count:count], storage.hints[:count:count]
+		decoder := unpacker{input: input, output: storage.encodings[:byteCount], records: storage.records[:count], hints: p.Hints}
+		if index := decoder.unpackAll(); index < count {
 			c.Failf("packed transaction %d of %d is malformed", index, count)
 		} else if len(decoder.output) > 0 {
 			c.Failf("transactions have %d bytes, expected %d", int(byteCount)-len(decoder.output), byteCount)
@@ -113,6 +92,7 @@ func (c *indexCache) swapIndex(field []byte, index int) (previous uint16) {
 
 func (p *PackedTransactions) appendPacked(output []byte) []byte {
 	var keyIndexes, recipientIndexes indexCache
+	var previousValidUntil Timestamp
 	for index, transaction := range p.Transactions {
 		var hint signature.Hint
 		if p.Hints != nil {
@@ -142,89 +122,132 @@ func (p *PackedTransactions) appendPacked(output []byte) []byte {
 		if appendUnless(isRepeated, packedRepeatedRecipient, encoded[recipientOffset:amountOffset]); isRepeated {
 			output = binary.BigEndian.AppendUint16(output, earlier)
 		}
-		output = append(binary.AppendUvarint(output, uint64(len(encoded)-amountOffset)), encoded[amountOffset:]...)
+		timeOffset := amountOffset + measureNumbers(encoded[amountOffset:], transaction.HasMaxFee)
+		sharedBytes := bits.LeadingZeros64(uint64(transaction.ValidUntil^previousValidUntil)) / 8
+		output[flagsOffset] |= byte(sharedBytes) << sharedBytesShift
+		output = append(append(output, encoded[amountOffset:timeOffset]...), encoded[timeOffset+sharedBytes:timeOffset+timestampBytes]...)
+		remainder := encoded[timeOffset+timestampBytes:]
+		output, previousValidUntil = append(binary.AppendUvarint(output, uint64(len(remainder))), remainder...), transaction.ValidUntil
 		output = append(output, hint[:halfHintBytes]...)
 	}
 	return output
 }
 
-// unpacker consumes input, and fills output with the encodings.
+// maxNumbersBytes is the length of the two longest varints.
+const maxNumbersBytes = 2 * binary.MaxVarintLen64
+
+// measureNumbers returns the length of the amount and the nonce at the start of fields, which has at least maxNumbersBytes. The result
+// is at most that, and is unspecified if they are malformed.
+func measureNumbers(fields []byte, areVarints bool) (length int) {
+	const continuationBits = 0x8080808080808080
+	if !areVarints {
+		return 2 * 8
+	}
+	if ends := ^binary.LittleEndian.Uint64(fields) & continuationBits; ends&(ends-1) != 0 {
+		return bits.TrailingZeros64(ends&(ends-1))/8 + 1
+	}
+	for endCount := 0; endCount < 2 && length < maxNumbersBytes; length++ {
+		endCount += int(^fields[length] >> 7)
+	}
+	return length
+}
+
+// unpacker consumes input, and fills output with the encodings of records.
 type unpacker struct {
 	input, output []byte
-	isMalformed   bool
+	records       []Transaction
+	hints         []signature.Hint
+	// validUntil is the field of the previous transaction.
+	validUntil uint64
 }
 
-// unpackAll decodes into records, and points p to them. It returns their number, or the index of a malformed one.
-func (u *unpacker) unpackAll(p *PackedTransactions, records []Transaction) int {
-	count := len(records)
-	for first := 0; first < count; first += hashBatchSize {
-		batch := records[first:min(first+hashBatchSize, count)]
-		for offset := range batch {
-			if p.Transactions[first+offset] = &batch[offset]; !u.unpackTransaction(p, first+offset) {
-				return first + offset
+// unpackAll returns the number of records, or the index of a malformed one.
+func (u *unpacker) unpackAll() int {
+	for first := 0; first < len(u.records); first += hashBatchSize {
+		end := min(first+hashBatchSize, len(u.records))
+		for index := first; index < end; index++ {
+			if !u.unpackTransaction(index) {
+				return index
 			}
 		}
-		computeBatchHashes(batch)
+		computeBatchHashes(u.records[first:end])
 	}
-	return count
+	return len(u.records)
 }
 
-// readField fills field from the input.
-func (u *unpacker) readField(field []byte) {
-	u.isMalformed = u.isMalformed || len(u.input) < len(field)
-	u.input = u.input[copy(field, u.input):]
+// copy32Bytes is copy for that length. The compiler inlines at most 16 bytes if source and destination could overlap.
+func copy32Bytes(destination, source []byte) {
+	to, from := (*[32]byte)(destination), (*[32]byte)(source)
+	*(*[16]byte)(to[:]), *(*[16]byte)(to[16:]) = [16]byte(from[:]), [16]byte(from[16:])
 }
 
-// readIndex returns an index below end, or 0 if it sets isMalformed.
-func (u *unpacker) readIndex(end int) int {
-	var encoded [2]byte
-	u.readField(encoded[:])
-	if index := int(binary.BigEndian.Uint16(encoded[:])); index < end {
-		return index
-	}
-	u.isMalformed = true
-	return 0
-}
-
-// unpackTransaction sets the transaction and the hint at index, and leaves an omitted key hash to computeBatchHashes.
-func (u *unpacker) unpackTransaction(p *PackedTransactions, index int) (isWellFormed bool) {
-	if len(u.input) == 0 || len(u.output) < amountOffset {
-		return false
-	}
-	flags, encoded, hint := u.input[0], u.output, &p.Hints[index]
-	if u.input = u.input[1:]; flags >= packedFlagsEnd || (index == 0 && flags&^packedFirstKey != 0) {
-		return false
-	}
+// unpackParties sets the fields of encoded below amountOffset, except an omitted key hash, and the key's half of the hint at index. It
+// returns the rest of input, or nil if that is malformed. It can overwrite the next ten bytes of encoded.
+func (u *unpacker) unpackParties(index int, flags byte, encoded, input []byte) (rest []byte) {
 	if flags&packedSameHeader != 0 {
-		copy(encoded[:keyHashOffset], p.Transactions[index-1].encoded)
+		*(*[keyHashOffset]byte)(encoded) = [keyHashOffset]byte(u.records[index-1].encoded)
 	} else {
-		u.readField(encoded[:keyHashOffset])
+		input = input[copy(encoded[:keyHashOffset], input):]
 	}
 	if flags&packedFirstKey == 0 {
-		u.readField(encoded[keyHashOffset:keyOffset])
+		input = input[copy(encoded[keyHashOffset:keyOffset], input):]
 	}
+	if len(input) < len(Signature{})+halfHintBytes {
+		return nil
+	}
+	key, keyHint, length := input, input[len(PublicKey{}):], len(PublicKey{})+halfHintBytes
 	if flags&packedRepeatedKey != 0 {
-		earlier := u.readIndex(index)
-		copy(encoded[keyOffset:], p.Transactions[earlier].Key[:])
-		copy(hint[halfHintBytes:], p.Hints[earlier][halfHintBytes:])
-	} else {
-		u.readField(encoded[keyOffset:recipientOffset])
-		u.readField(hint[halfHintBytes:])
+		earlier := int(binary.BigEndian.Uint16(input))
+		if earlier >= index {
+			return nil
+		}
+		key, keyHint, length = u.records[earlier].Key[:], u.hints[earlier][halfHintBytes:], 2
 	}
+	copy32Bytes(encoded[keyOffset:], key)
+	copy32Bytes(u.hints[index][halfHintBytes:], keyHint)
+	input = input[length:]
+	recipient, length := input, addressBytes
 	if flags&packedRepeatedRecipient != 0 {
-		copy(encoded[recipientOffset:amountOffset], p.Transactions[u.readIndex(index)].encoded[recipientOffset:])
-	} else {
-		u.readField(encoded[recipientOffset:amountOffset])
+		earlier := int(binary.BigEndian.Uint16(input))
+		if earlier >= index {
+			return nil
+		}
+		recipient, length = u.records[earlier].encoded[recipientOffset:], 2
 	}
-	remainderBytes, varintBytes := binary.Uvarint(u.input)
-	if varintBytes <= 0 || remainderBytes > uint64(len(encoded)-amountOffset) {
+	copy32Bytes(encoded[recipientOffset:], recipient)
+	return input[length:]
+}
+
+// unpackTransaction sets the record and the hint at index, and leaves an omitted key hash to computeBatchHashes.
+func (u *unpacker) unpackTransaction(index int) (isWellFormed bool) {
+	encoded := u.output
+	if len(u.input) == 0 || len(encoded) < amountOffset+len(Signature{}) {
 		return false
 	}
-	length := amountOffset + int(remainderBytes)
-	u.input, u.output = u.input[varintBytes:], encoded[length:]
-	u.readField(encoded[amountOffset:length])
-	u.readField(hint[:halfHintBytes])
-	transaction := p.Transactions[index]
+	flags := u.input[0]
+	sharedBytes := int(flags >> sharedBytesShift)
+	if sharedBytes > timestampBytes || (index == 0 && flags&(packedSameHeader|packedRepeatedKey|packedRepeatedRecipient) != 0) {
+		return false
+	}
+	input := u.unpackParties(index, flags, encoded, u.input[1:])
+	if len(input) < len(Signature{})+halfHintBytes {
+		return false
+	}
+	numbersBytes := measureNumbers(input, encoded[networkOffset-1] != tagTransaction.Version)
+	copy32Bytes(encoded[amountOffset:], input)
+	sharedMask := ^(^uint64(0) >> (8 * sharedBytes))
+	u.validUntil = u.validUntil&sharedMask | binary.BigEndian.Uint64(input[numbersBytes:])>>(8*sharedBytes)
+	binary.BigEndian.PutUint64(encoded[amountOffset+numbersBytes:], u.validUntil)
+	input, offset := input[numbersBytes+timestampBytes-sharedBytes:], amountOffset+numbersBytes+timestampBytes
+	remainderBytes, varintBytes := binary.Uvarint(input)
+	if varintBytes <= 0 || remainderBytes > uint64(min(len(encoded)-offset, len(input)-varintBytes-halfHintBytes)) {
+		return false
+	}
+	length := offset + int(remainderBytes)
+	input = input[varintBytes+copy(encoded[offset:length], input[varintBytes:]):]
+	copy32Bytes(u.hints[index][:], input)
+	u.input, u.output = input[halfHintBytes:], encoded[length:]
+	transaction := &u.records[index]
 	transaction.hasFirstKey = flags&packedFirstKey != 0
-	return !u.isMalformed && transaction.parseTransaction(encoded[:length]) && len(transaction.encoded) == length
+	return transaction.parseTransaction(encoded[:length]) && len(transaction.encoded) == length
 }

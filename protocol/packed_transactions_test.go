@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,7 +22,8 @@ func drawPackedList(count int) *packedList {
 	for index := range count {
 		content := TransactionContent{
 			Key: PublicKey{31: byte(random.IntN(count))}, Recipient: Address{KeyHash: [20]byte{19: byte(random.IntN(count))}},
-			Amount: random.Uint64(), Payload: make([]byte, random.IntN(3)*40), HasMaxFee: random.IntN(4) > 0,
+			Amount: random.Uint64() >> random.IntN(65), Payload: make([]byte, random.IntN(3)*40), HasMaxFee: random.IntN(4) > 0,
+			Nonce: random.Uint64() >> random.IntN(65), ValidUntil: Timestamp(random.Int64() >> random.IntN(64)),
 		}
 		if content.Sender = NewAddress(3, content.Key); random.IntN(3) == 0 {
 			content.Sender.KeyHash[19]++
@@ -60,14 +62,25 @@ func TestUnpackingRestoresTransactionsAndHintsInNewMemory(t *testing.T) {
 	}
 }
 
+func TestUnpackedTransactionsOutliveTheirStorage(t *testing.T) {
+	list, unpacked := drawPackedList(250), new(packedList)
+	require.NoError(t, codec.Decode(codec.Encode(list), unpacked))
+	kept := unpacked.Transactions[7]
+	for count := range 20 { // These would reuse freed memory.
+		runtime.GC()
+		require.NoError(t, codec.Decode(codec.Encode(drawPackedList(240+count)), unpacked))
+	}
+	require.Equal(t, codectest.CloneValue(list.Transactions[7]), kept)
+}
+
 func TestPackedSizes(t *testing.T) {
 	measure := func(transactions ...*Transaction) int {
 		return len((&PackedTransactions{Transactions: transactions}).appendPacked(nil))
 	}
-	largest := TransactionContent{Payload: make([]byte, MaxPayloadBytes)}.AttachSignature(Signature{})
+	largest := TransactionContent{Payload: make([]byte, MaxPayloadBytes), ValidUntil: 1 << 62}.AttachSignature(Signature{})
 	require.Equal(t, len(largest.Bytes())+MaxPackingOverhead, measure(largest))
 	transfer := TransactionContent{Sender: NewAddress(0, PublicKey{})}.AttachSignature(Signature{})
-	const flagsAndIndexes, length, amountToPayload = 5, 1, 25
+	const flagsAndIndexes, length, amountToPayload = 5, 1, 25 - timestampBytes
 	require.Equal(t, flagsAndIndexes+length+amountToPayload+len(Signature{})+halfHintBytes, measure(transfer, transfer)-measure(transfer))
 }
 

@@ -82,7 +82,7 @@ func (t *Transaction) parseTransaction(input []byte) (isWellFormed bool) {
 	if end > len(input) {
 		return false
 	}
-	t.encoded = input[:end:end]
+	t.encoded = input[:end]
 	return true
 }
 

@@ -180,8 +180,8 @@ func (t TransactionContent) AttachSignature(signed Signature) *Transaction {
 // Transaction is a signed TransactionContent. It is immutable, and is created only by signing or decoding.
 type Transaction struct {
 	TransactionContent
-	ID          Hash // The hash of the encoding, signature included.
-	encoded     []byte
+	ID          Hash   // The hash of the encoding, signature included.
+	encoded     []byte // Its capacity can include the encodings of other transactions.
 	hasFirstKey bool
 }
 
@@ -207,7 +207,7 @@ func (t *Transaction) codeWithoutHashes(c *codec.Codec) {
 		return
 	}
 	if c.Err() == nil && t.parseTransaction(c.Buffer()) {
-		c.Alias(&t.encoded, len(t.encoded))
+		c.Alias(new([]byte), len(t.encoded))
 		return
 	}
 	// The definition of the format finds the cause.
@@ -217,7 +217,7 @@ func (t *Transaction) codeWithoutHashes(c *codec.Codec) {
 }
 
 // Bytes returns the encoding of t. The caller must not modify it.
-func (t *Transaction) Bytes() []byte { return t.encoded }
+func (t *Transaction) Bytes() []byte { return slices.Clip(t.encoded) }
 
 // Clone returns a copy that shares no memory with t, or with the transactions that were decoded beside it.
 func (t *Transaction) Clone() *Transaction {
@@ -229,7 +229,8 @@ func (t *Transaction) Clone() *Transaction {
 // NewBatchItem returns the signature check of t.
 func (t *Transaction) NewBatchItem() signature.Item {
 	contentLength := len(t.encoded) - len(Signature{})
-	return t.Key.NewBatchItem(t.encoded[:contentLength], (*Signature)(t.encoded[contentLength:]))
+	// The key is that of the encoding, so the check does not read t.
+	return (*PublicKey)(t.encoded[keyOffset:]).NewBatchItem(t.encoded[:contentLength], (*Signature)(t.encoded[contentLength:]))
 }
 
 // FindInvalidSignatures returns the ascending indexes of the transactions that their Key did not sign.
@@ -244,21 +245,44 @@ func FindInvalidSignatures(transactions []*Transaction) []int {
 // CodeTransactions codes a list of at most limit transactions. Decoded transactions share allocations,
 // and are hashed in batches.
 func CodeTransactions(c *codec.Codec, transactions *[]*Transaction, limit int) {
+	if !c.IsDecoding() {
+		c.Length(len(*transactions), limit)
+		c.Reset(appendTransactions(c.Buffer(), *transactions))
+		return
+	}
 	var batch []Transaction
 	codec.List(c, transactions, limit, func(transaction **Transaction, c *codec.Codec) {
-		if c.IsDecoding() {
-			if len(batch) == cap(batch) {
-				computeBatchHashes(batch)
-				batch = make([]Transaction, 0, min(hashBatchSize, cap(*transactions)))
-			}
-			batch = batch[:len(batch)+1]
-			*transaction = &batch[len(batch)-1]
+		if len(batch) == cap(batch) {
+			computeBatchHashes(batch)
+			batch = make([]Transaction, 0, min(hashBatchSize, cap(*transactions)))
 		}
+		batch = batch[:len(batch)+1]
+		*transaction = &batch[len(batch)-1]
 		(*transaction).codeWithoutHashes(c)
 	})
 	if c.Err() == nil {
 		computeBatchHashes(batch)
 	}
+}
+
+// appendTransactions appends the encodings of transactions to output. It grows output once, and copies each run of encodings that are
+// adjacent in memory, such as those of one batch, at once.
+func appendTransactions(output []byte, transactions []*Transaction) []byte {
+	runs, byteCount := make([][]byte, 0, 64), 0
+	for _, transaction := range transactions {
+		encoded, last := transaction.encoded, len(runs)-1
+		byteCount += len(encoded)
+		if last >= 0 && len(runs[last])+len(encoded) <= cap(runs[last]) && &runs[last][:len(runs[last])+1][len(runs[last])] == &encoded[0] {
+			runs[last] = runs[last][:len(runs[last])+len(encoded)]
+		} else {
+			runs = append(runs, encoded)
+		}
+	}
+	output = slices.Grow(output, byteCount)
+	for _, run := range runs {
+		output = append(output, run...)
+	}
+	return output
 }
 
 // unhashedTransaction is a Transaction whose Code leaves the hashes to computeBatchHashes.
