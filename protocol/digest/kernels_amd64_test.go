@@ -72,3 +72,46 @@ func TestKernelsMatchTheStandardLibraryOnPairsInPlace(t *testing.T) {
 		}
 	})
 }
+
+func TestKernelsMatchTheStandardLibraryOnJobs(t *testing.T) {
+	runWithEachKernel(t, func(t *testing.T, random *rand.Rand, data []byte) {
+		for round := range 2000 {
+			jobs, commonLength := make([]Job, round%(3*laneCount)), drawLength(random)
+			digests, expected := make([][32]byte, 2*len(jobs)), make([][32]byte, 2*len(jobs))
+			for index := range jobs {
+				length := []int{commonLength, commonLength + random.IntN(10), drawLength(random)}[random.IntN(1+round%3)]
+				start, target := random.IntN(5), 2*(len(jobs)-1-index)
+				buffer := slices.Clone(data[random.IntN(1000):][:start+length+random.IntN(2*blockBytes)])[:start+length]
+				expected[target] = sha256.Sum256(buffer[start:])
+				jobs[index] = NewJob(AppendPadding(buffer, start)[start:], &digests[target])
+			}
+			RunJobs(jobs)
+			require.True(t, slices.Equal(expected, digests), "round %d", round)
+		}
+	})
+}
+
+func TestChainsPutEachDigestIntoItsSuccessor(t *testing.T) {
+	runWithEachKernel(t, func(t *testing.T, random *rand.Rand, data []byte) {
+		var chains Chains
+		for jobCount := range 300 {
+			chains.Reset()
+			digests, expected, lastIndexes := make([][32]byte, jobCount), make([][32]byte, jobCount), map[int]int{}
+			for index := range jobCount {
+				message := slices.Clone(data[random.IntN(1000):][:40+random.IntN(200)])
+				padded := AppendPadding(slices.Clone(message), 0)
+				require.Equal(t, index, chains.AddJob(NewJob(padded, &digests[index])))
+				chain := random.IntN(1 << random.IntN(1+jobCount%12))
+				if previousIndex, hasPrevious := lastIndexes[chain]; hasPrevious {
+					copy(message[5:], expected[previousIndex][:])
+					chains.LinkJobs(previousIndex, (*[32]byte)(padded[5:]))
+				}
+				expected[index], lastIndexes[chain] = sha256.Sum256(message), index
+			}
+			chains.RunJobs()
+			for index := range jobCount {
+				require.True(t, expected[index] == *chains.GetDigest(index), "job %d of %d", index, jobCount)
+			}
+		}
+	})
+}

@@ -15,6 +15,9 @@ const (
 	minLaneCount = 7
 	// maxShortBytes is the length up to which a message stays in its group even if it delays the other lanes.
 	maxShortBytes = 1024
+	// Assembly cannot be preempted, so one call is limited to maxGroupCount groups of short messages, or to one of maxKernelBytes.
+	maxGroupCount  = 64
+	maxKernelBytes = 16 << 10
 )
 
 var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
@@ -36,22 +39,45 @@ func sumMessageGroup(
 // sumPairsInLanes computes a prefix of SumPairs and returns its length.
 func sumPairsInLanes[Digest ~[32]byte](digests, children []Digest) (count int) {
 	if !hasAVX512 {
-		return sumPairsInStreams(digests, children)
+		return 0
 	}
-	// Assembly cannot be preempted, so one call is limited to about 20 us.
-	const maxGroupCount = 64
 	for len(digests)-count >= laneCount {
 		groupCount := min(maxGroupCount, (len(digests)-count)/laneCount)
 		sumPairGroups(unsafe.Pointer(&digests[count]), unsafe.Pointer(&children[2*count]), groupCount, &constants)
 		count += groupCount * laneCount
 	}
-	if len(digests)-count >= minLaneCount {
-		var group [2 * laneCount]Digest
-		copy(group[:], children[2*count:])
-		sumPairGroups(unsafe.Pointer(&group), unsafe.Pointer(&group), 1, &constants)
-		count += copy(digests[count:], group[:])
+	return count
+}
+
+// runJobGroups runs groupCount times 16 jobs, and reads each group's messages before it writes that group's digests.
+//
+//go:noescape
+func runJobGroups(jobs *Job, groupCount int, arePairs bool, constants *constantTable)
+
+// runJobsInKernels runs a prefix of jobs and returns its length.
+func runJobsInKernels(jobs []Job, arePairs bool) (count int) {
+	for hasAVX512 && len(jobs)-count >= laneCount {
+		groupCount := min(maxGroupCount, (len(jobs)-count)/laneCount)
+		runJobGroups(&jobs[count], groupCount, arePairs, &constants)
+		count += groupCount * laneCount
 	}
-	return count + sumPairsInStreams(digests[count:], children[2*count:])
+	if hasAVX512 && len(jobs)-count >= minLaneCount {
+		var group [laneCount]Job
+		for lane := range group {
+			group[lane] = jobs[min(count+lane, len(jobs)-1)]
+		}
+		runJobGroups(&group[0], 1, arePairs, &constants)
+		return len(jobs)
+	}
+	return count + runJobsInStreams(jobs[count:], arePairs)
+}
+
+// roundUpJobCount returns the number of jobs that one call runs in about the time of jobCount.
+func roundUpJobCount(jobCount int) int {
+	if hasAVX512 && jobCount%laneCount >= minLaneCount {
+		return jobCount + -jobCount&(laneCount-1)
+	}
+	return jobCount + jobCount%2
 }
 
 // sumMessagesInLanes computes a prefix of SumMessages and returns its length.

@@ -146,15 +146,30 @@ label: \
 	VEXTRACTI64X4 $0, variable, (32*index)(DI); \
 	VEXTRACTI64X4 $1, variable, (32*index+256)(DI)
 
-// STORE_DIGESTS transposes the state so that register i holds the digests of the lanes i and i+8.
-#define STORE_DIGESTS \
+// STORE_DIGESTS transposes the state so that register i holds the digests of the lanes i and i+8, and applies store to each.
+#define STORE_DIGESTS(store) \
 	LOAD_STAGE(0); \
 	EXCHANGE(Z0, Z1); EXCHANGE(Z2, Z3); EXCHANGE(Z4, Z5); EXCHANGE(Z6, Z7); \
 	LOAD_STAGE(1); \
 	EXCHANGE(Z0, Z2); EXCHANGE(Z1, Z3); EXCHANGE(Z4, Z6); EXCHANGE(Z5, Z7); \
 	LOAD_STAGE(2); \
 	EXCHANGE(Z0, Z4); EXCHANGE(Z1, Z5); EXCHANGE(Z2, Z6); EXCHANGE(Z3, Z7); \
-	EACH_VARIABLE(STORE_TWO_DIGESTS)
+	EACH_VARIABLE(store)
+
+// COMPRESS_PADDING adds the block that pads a message of 64 bytes. label names its loop.
+#define COMPRESS_PADDING(label) \
+	EACH_VARIABLE(SAVE); \
+	LEAQ constantTable_paddingRounds(R8), R9; \
+	MOVQ $16, AX; \
+label: \
+	ROUND(Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7, 0); \
+	ROUND(Z3, Z0, Z1, Z2, Z7, Z4, Z5, Z6, 1); \
+	ROUND(Z2, Z3, Z0, Z1, Z6, Z7, Z4, Z5, 2); \
+	ROUND(Z1, Z2, Z3, Z0, Z5, Z6, Z7, Z4, 3); \
+	ADDQ $16, R9; \
+	DECQ AX; \
+	JNZ label; \
+	EACH_VARIABLE(ADD_SAVED)
 
 #define LOAD_PAIR(lane, block) \
 	VMOVDQU32 (64*lane)(SI), block; \
@@ -174,21 +189,8 @@ group:
 	EACH_VARIABLE(INITIALIZE)
 	COMPRESS(rounds)
 	EACH_VARIABLE(ADD_INITIAL)
-	EACH_VARIABLE(SAVE)
-	LEAQ constantTable_paddingRounds(R8), R9
-	MOVQ $16, AX
-
-padding:
-	ROUND(Z0, Z1, Z2, Z3, Z4, Z5, Z6, Z7, 0)
-	ROUND(Z3, Z0, Z1, Z2, Z7, Z4, Z5, Z6, 1)
-	ROUND(Z2, Z3, Z0, Z1, Z6, Z7, Z4, Z5, 2)
-	ROUND(Z1, Z2, Z3, Z0, Z5, Z6, Z7, Z4, 3)
-	ADDQ $16, R9
-	DECQ AX
-	JNZ  padding
-
-	EACH_VARIABLE(ADD_SAVED)
-	STORE_DIGESTS
+	COMPRESS_PADDING(padding)
+	STORE_DIGESTS(STORE_TWO_DIGESTS)
 	ADDQ $1024, SI
 	ADDQ $512, DI
 	DECQ CX
@@ -266,6 +268,74 @@ block:
 	DECQ   CX
 	JNZ    block
 
-	STORE_DIGESTS
+	STORE_DIGESTS(STORE_TWO_DIGESTS)
+	VZEROUPPER
+	RET
+
+// LOAD_JOB loads the block at offset DX of a lane's job. If it has none, it loads the last one and leaves the lane's bit of R10 clear.
+// R12 becomes the highest offset of a last block.
+#define LOAD_JOB(lane, block) \
+	MOVQ (Job__size*lane+Job_lastOffset)(SI), AX; \
+	CMPQ AX, R12; \
+	CMOVQGT AX, R12; \
+	LEAL (1<<lane)(R10), R11; \
+	CMPQ DX, AX; \
+	CMOVQLE DX, AX; \
+	CMOVLLE R11, R10; \
+	ADDQ (Job__size*lane+Job_message)(SI), AX; \
+	VMOVDQU32 (AX), block; \
+	VPSHUFB Z15, block, block
+
+#define PREFETCH_DIGEST(lane, unused) \
+	MOVQ (Job__size*lane+Job_digest)(SI), AX; \
+	PREFETCHT0 (AX)
+
+#define STORE_TWO_JOBS(index, variable) \
+	VPSHUFB Z15, variable, variable; \
+	MOVQ (Job__size*index+Job_digest)(SI), AX; \
+	VEXTRACTI64X4 $0, variable, (AX); \
+	MOVQ (Job__size*(index+8)+Job_digest)(SI), AX; \
+	VEXTRACTI64X4 $1, variable, (AX)
+
+// func runJobGroups(jobs *Job, groupCount int, arePairs bool, constants *constantTable)
+TEXT ·runJobGroups(SB), 0, $512-32
+	MOVQ      jobs+0(FP), SI
+	MOVQ      groupCount+8(FP), CX
+	MOVBLZX   arePairs+16(FP), BX
+	MOVQ      constants+24(FP), R8
+	VMOVDQU32 constantTable_byteSwapIndexes(R8), Z15
+
+group:
+	XORQ DX, DX
+	XORQ R12, R12
+	EACH_VARIABLE(INITIALIZE)
+
+block:
+	XORL  R10, R10
+	EACH_WORD(LOAD_JOB)
+	KMOVW R10, K2
+	TRANSPOSE_BLOCKS
+	TESTQ DX, DX
+	JNE   compress
+	EACH_WORD(PREFETCH_DIGEST)
+
+compress:
+	EACH_VARIABLE(SAVE)
+	COMPRESS(rounds)
+	EACH_VARIABLE(CLEAR_FINISHED)
+	EACH_VARIABLE(ADD_SAVED)
+	ADDQ $64, DX
+	CMPQ DX, R12
+	JLE  block
+
+	TESTQ BX, BX
+	JEQ   store
+	COMPRESS_PADDING(padding)
+
+store:
+	STORE_DIGESTS(STORE_TWO_JOBS)
+	ADDQ $(16*Job__size), SI
+	DECQ CX
+	JNZ  group
 	VZEROUPPER
 	RET

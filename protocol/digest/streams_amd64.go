@@ -4,82 +4,55 @@ package digest
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"unsafe"
 
 	"golang.org/x/sys/cpu"
 )
 
-const (
-	shaFeatureBit = 29
-	// maxKernelBytes bounds a message in assembly, which cannot be preempted, and so one call to about 100 us.
-	maxKernelBytes = 16 << 10
-	lengthBytes    = 8 // The length field that ends the padding.
-)
+const shaFeatureBit = 29
 
 var hasSHA = cpu.X86.HasAVX2 && readExtendedFeatures()>>shaFeatureBit&1 == 1
 
 // readExtendedFeatures returns EBX of CPUID leaf 7, which every processor with AVX2 has.
 func readExtendedFeatures() uint32
 
-// stream is a padded message in two parts, so that only its end has to be copied.
-type stream struct {
-	head unsafe.Pointer
-	tail [2 * sha256.BlockSize]byte
-}
-
-// sumTwoStreams stores the digests of two streams after it has read both. Each has blockCount blocks, of which the last
-// tailBlockCount are in its tail. If tailBlockCount is 0, the messages have 64 bytes and no padding.
+// runJobsInTwoStreams runs jobCount jobs, which must be positive, two at a time. It reads both messages before it writes their digests.
 //
 //go:noescape
-func sumTwoStreams(digests unsafe.Pointer, first, second *stream, blockCount, tailBlockCount int, constants *constantTable)
+func runJobsInTwoStreams(jobs *Job, jobCount int, arePairs bool, constants *constantTable)
 
-// sumPairsInStreams computes a prefix of SumPairs and returns its length.
-func sumPairsInStreams[Digest ~[32]byte](digests, children []Digest) (count int) {
-	var first, second stream
-	for ; hasSHA && len(digests)-count >= 2; count += 2 {
-		first.head, second.head = unsafe.Pointer(&children[2*count]), unsafe.Pointer(&children[2*count+2])
-		sumTwoStreams(unsafe.Pointer(&digests[count]), &first, &second, 1, 0, &constants)
+// runJobsInStreams runs a prefix of jobs and returns its length.
+func runJobsInStreams(jobs []Job, arePairs bool) (count int) {
+	for hasSHA && count < len(jobs) {
+		jobCount := min(len(jobs)-count, maxGroupCount*laneCount)
+		runJobsInTwoStreams(&jobs[count], jobCount, arePairs, &constants)
+		count += jobCount
 	}
 	return count
 }
 
 // sumMessagesInStreams computes a prefix of SumMessages and returns its length.
 func sumMessagesInStreams[Digest ~[32]byte](digests []Digest, messages [][]byte) (count int) {
-	var first, second stream
-	for hasSHA && count < len(messages) {
-		message := messages[count]
-		blockCount := countPaddedBlocks(len(message))
-		switch {
-		case len(message) > maxKernelBytes:
-			digests[count] = sha256.Sum256(message)
-			count++
-		case count+1 < len(messages) && countPaddedBlocks(len(messages[count+1])) == blockCount:
-			headBlockCount := min(len(message), len(messages[count+1])) / sha256.BlockSize
-			first.padMessage(message, headBlockCount, blockCount)
-			second.padMessage(messages[count+1], headBlockCount, blockCount)
-			sumTwoStreams(unsafe.Pointer(&digests[count]), &first, &second, blockCount, blockCount-headBlockCount, &constants)
-			count += 2
-		default:
-			// The second stream costs less than the bookkeeping of crypto/sha256.
-			var twice [2]Digest
-			headBlockCount := len(message) / sha256.BlockSize
-			first.padMessage(message, headBlockCount, blockCount)
-			sumTwoStreams(unsafe.Pointer(&twice), &first, &first, blockCount, blockCount-headBlockCount, &constants)
-			digests[count] = twice[0]
-			count++
-		}
+	if !hasSHA || len(messages) == 0 {
+		return 0
 	}
-	return count
-}
-
-func countPaddedBlocks(messageBytes int) int { return (messageBytes+lengthBytes)/sha256.BlockSize + 1 }
-
-// padMessage sets s to message, which has blockCount blocks with its padding. One or two of them must follow headBlockCount.
-func (s *stream) padMessage(message []byte, headBlockCount, blockCount int) {
-	s.head = unsafe.Pointer(unsafe.SliceData(message))
-	clear(s.tail[:])
-	tail := s.tail[:(blockCount-headBlockCount)*sha256.BlockSize]
-	tail[copy(tail, message[headBlockCount*sha256.BlockSize:])] = 0x80
-	binary.BigEndian.PutUint64(tail[len(tail)-lengthBytes:], 8*uint64(len(message)))
+	var storage [2 * (maxShortBytes + maxPaddingBytes)]byte
+	var jobs [jobsPerCall]Job
+	jobCount, usedBytes := 0, 0
+	for index, message := range messages {
+		if len(message) > maxShortBytes {
+			digests[index] = sha256.Sum256(message)
+			continue
+		}
+		// An even number of jobs needs room for two more messages of this length.
+		if jobCount == len(jobs) || usedBytes+(2-jobCount%2)*(len(message)+maxPaddingBytes) > len(storage) {
+			runJobsInStreams(jobs[:jobCount], false)
+			jobCount, usedBytes = 0, 0
+		}
+		padded := AppendPadding(storage[usedBytes:][:copy(storage[usedBytes:], message)], 0)
+		jobs[jobCount] = NewJob(padded, (*[32]byte)(unsafe.Pointer(&digests[index])))
+		jobCount, usedBytes = jobCount+1, usedBytes+len(padded)
+	}
+	runJobsInStreams(jobs[:jobCount], false)
+	return len(messages)
 }
