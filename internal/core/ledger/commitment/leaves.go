@@ -27,36 +27,18 @@ type Hasher struct {
 	Layout protocol.StateLayout
 }
 
-// hashAccounts sets hashes[position] to the account hash of the record at indexes[position]. The indexes must ascend.
-func (h Hasher) hashAccounts(hashes []protocol.Hash, indexes []uint32) {
-	protocol.HashMessages(hashes, func(output []byte, position int) []byte { return h.Store.AppendHashInput(output, indexes[position]) })
-	if h.Store.IsListHead(indexes[0]) {
-		hashes[0] = protocol.Hash{}
-	}
-}
-
-// hashAccountLeaves sets leaves to those with the accounts at indexes, of which there are at most digest.BatchSize.
+// hashAccountLeaves sets leaves to those with the accounts at indexes, which must ascend.
 func (h Hasher) hashAccountLeaves(leaves []protocol.Hash, indexes []uint32) {
-	var linkHashes [digest.BatchSize]protocol.Hash
-	if h.Layout == protocol.LayoutPlain {
-		for position, index := range indexes {
-			linkHashes[position] = h.Store.GetRecord(index).LinkHash
-		}
-	} else {
-		var links [digest.BatchSize]protocol.AccountLink
-		h.Store.HashAddresses(linkHashes[:], indexes)
-		for position, index := range indexes {
-			fillBlindedLink(&links[position], &linkHashes[position], &h.Store.GetRecord(index).Blind)
-		}
-		protocol.HashMessages(linkHashes[:len(indexes)], func(output []byte, position int) []byte {
-			return links[position].AppendEncoding(output)
-		})
+	batch := takeLeafBatch()
+	defer batch.release()
+	for part := range slices.Chunk(indexes, leafBatchSize) {
+		batch.setRecords(h.Store, part)
+		batch.hashLeaves(leaves, h.Layout, nil)
+		leaves = leaves[len(part):]
 	}
-	h.hashAccounts(leaves, indexes)
-	hashPairs(leaves, linkHashes[:], leaves)
 }
 
-// hashLinkLeaves is hashAccountLeaves for the leaves that prove absence.
+// hashLinkLeaves is hashAccountLeaves for at most digest.BatchSize of the leaves that prove absence.
 func (h Hasher) hashLinkLeaves(leaves []protocol.Hash, indexes []uint32) {
 	var children [2 * digest.BatchSize]protocol.Hash
 	for position, index := range indexes {
@@ -65,40 +47,43 @@ func (h Hasher) hashLinkLeaves(leaves []protocol.Hash, indexes []uint32) {
 	digest.SumPairs(leaves, children[:])
 }
 
-// hashPairs sets each of at most digest.BatchSize parents to the hash of the elements of left and right at its position.
-func hashPairs(parents, left, right []protocol.Hash) {
+// raiseLeaves replaces at most digest.BatchSize results of hashAccountLeaves by the lowest level below Roots.Accounts.
+func (h Hasher) raiseLeaves(nodes []protocol.Hash, indexes []uint32) {
+	if h.Layout != protocol.LayoutPaired {
+		return
+	}
 	var children [2 * digest.BatchSize]protocol.Hash
-	for position := range parents {
-		children[2*position] = left[position]
-		children[2*position+1] = right[position]
+	linkLeaves := children[digest.BatchSize:][:len(indexes)]
+	h.hashLinkLeaves(linkLeaves, indexes)
+	for position := range indexes {
+		children[2*position], children[2*position+1] = nodes[position], linkLeaves[position]
 	}
-	digest.SumPairs(parents, children[:])
+	digest.SumPairs(nodes[:len(indexes)], children[:])
 }
 
-// hashRecords is hashAccountLeaves for the lowest level below Roots.Accounts.
-func (h Hasher) hashRecords(nodes []protocol.Hash, indexes []uint32) {
-	if h.hashAccountLeaves(nodes, indexes); h.Layout == protocol.LayoutPaired {
-		var linkLeaves [digest.BatchSize]protocol.Hash
-		h.hashLinkLeaves(linkLeaves[:len(nodes)], indexes)
-		hashPairs(nodes, nodes, linkLeaves[:])
-	}
-}
-
-// hashModified is hashRecords for any number of records that are not in the processor's cache. Unless secret is nil, each record
-// that needs a blind first gets one from it.
+// hashModified sets nodes to the lowest level below Roots.Accounts for records that are not in the processor's cache. Unless secret is
+// nil, each record that needs a blind first gets one from it.
 func (h Hasher) hashModified(nodes []protocol.Hash, indexes []uint32, secret *protocol.Hash) {
-	h.Store.PrefetchRecords(indexes[:min(digest.BatchSize, len(indexes))])
-	for batch := range slices.Chunk(indexes, digest.BatchSize) {
-		indexes = indexes[len(batch):]
-		h.Store.PrefetchRecords(indexes[:min(digest.BatchSize, len(indexes))])
-		for _, index := range batch {
-			h.Store.GetRecord(index).Flags &^= recordstore.IsDirty
+	batch := takeLeafBatch()
+	defer batch.release()
+	h.Store.PrefetchRecords(indexes[:min(leafBatchSize, len(indexes))])
+	for part := range slices.Chunk(indexes, leafBatchSize) {
+		indexes = indexes[len(part):]
+		batch.setRecords(h.Store, part)
+		var flags recordstore.Flags
+		for _, record := range batch.records {
+			record.Flags &^= recordstore.IsDirty
+			flags |= record.Flags
 		}
-		if h.Store.PrefetchExtensions(batch); secret != nil {
-			DeriveBlinds(h.Store, secret, batch)
+		if flags&recordstore.HasExtension != 0 {
+			h.Store.PrefetchExtensions(part)
 		}
-		h.hashRecords(nodes[:len(batch)], batch)
-		nodes = nodes[len(batch):]
+		if secret != nil {
+			batch.deriveBlinds(secret)
+		}
+		batch.hashLeaves(nodes, h.Layout, indexes[:min(leafBatchSize, len(indexes))])
+		h.raiseLeaves(nodes, part)
+		nodes = nodes[len(part):]
 	}
 }
 
@@ -120,7 +105,8 @@ func (h Hasher) hashRange(kind subtreeKind, nodes []protocol.Hash, firstIndex in
 		if firstIndex += len(batch); kind == linkSubtree {
 			h.hashLinkLeaves(batch, indexes[:len(batch)])
 		} else {
-			h.hashRecords(batch, indexes[:len(batch)])
+			h.hashAccountLeaves(batch, indexes[:len(batch)])
+			h.raiseLeaves(batch, indexes[:len(batch)])
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package commitment
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"github.com/nalora/nalora/internal/core/ledger/merkle"
@@ -171,10 +172,8 @@ func (t *Tree) ProveAccount(index uint32, addressHash *protocol.Hash) protocol.A
 // ProveLink returns the proof that no account lies within link, which must be that of the record at index.
 func (t *Tree) ProveLink(index uint32, link protocol.AccountLink) protocol.AccountProof {
 	proof := protocol.AccountProof{Link: link}
-	if t.Layout == protocol.LayoutPlain {
-		var hashes [1]protocol.Hash
-		t.hashAccounts(hashes[:], []uint32{index})
-		proof.AccountHash = hashes[0]
+	if t.Layout == protocol.LayoutPlain && !t.Store.IsListHead(index) {
+		proof.AccountHash = sha256.Sum256(t.Store.AppendHashInput(nil, index))
 	}
 	proof.Index, proof.Proof = t.proveLeaf(linkSubtree, index)
 	return proof

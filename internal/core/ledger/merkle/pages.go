@@ -39,8 +39,8 @@ type PagedTree struct {
 	pages     []*Page
 	allocator paged.Allocator[Page]
 	upper     Tree // Its leaves are the roots of the full pages.
-	// changedNodes and replacedRoots are the buffers of Update.
-	changedNodes  []protocol.Hash
+	// changedLeaves and replacedRoots are the buffers of Update.
+	changedLeaves []protocol.Hash
 	replacedRoots []PageRoot
 }
 

@@ -12,18 +12,16 @@ import (
 )
 
 const (
-	// batchSize is the number of digests per call to package digest. One batch fits the level 1 cache.
-	batchSize = 64
 	// partLength is the number of leaves that go through all lower levels together, while their memory is in the cache and the TLB.
 	partLength = 256
 	// minPartRootCount is about the number of nodes that a part has at its highest level. They fill the lanes of package digest.
 	minPartRootCount = 16
 )
 
-// change is new values for some nodes of one level.
+// change names the nodes of one level that have new values.
 type change struct {
 	indexes []uint32 // Ascending.
-	nodes   []protocol.Hash
+	leaves  []protocol.Hash
 	// replacedRoots has the capacity for one element per leaf.
 	replacedRoots []PageRoot
 }
@@ -39,30 +37,31 @@ func (t *PagedTree) Update(
 ) {
 	t.resizeLevels(size)
 	levelCount := bits.Len(uint(size))
-	t.changedNodes, t.replacedRoots = resizeSlice(t.changedNodes, len(indexes)), resizeSlice(t.replacedRoots, len(indexes))
+	t.changedLeaves, t.replacedRoots = resizeSlice(t.changedLeaves, len(indexes)), resizeSlice(t.replacedRoots, len(indexes))
 	topLevelCount := bits.Len(uint(len(indexes) / partLength * minPartRootCount))
-	whole, splitLevel := change{indexes, t.changedNodes, t.replacedRoots}, max(PageLevel+1, levelCount-topLevelCount)
+	whole, splitLevel := change{indexes, t.changedLeaves, t.replacedRoots}, max(PageLevel+1, levelCount-topLevelCount)
 	parts := whole.splitAtSubtrees(splitLevel)
 	parallel.RunIndexes(coreCount, len(parts), func(index int) {
 		part := &parts[index]
-		computeLeaves(part.nodes, part.indexes)
+		computeLeaves(part.leaves, part.indexes)
+		t.storeLeaves(part)
 		part.replacedRoots = part.replacedRoots[:0]
-		for level := range min(splitLevel, levelCount) {
-			if level == PageLevel && replacedRoots != nil {
+		for level := 1; level < min(splitLevel+1, levelCount); level++ {
+			if part.indexes = t.listParents(level, part.indexes); level == PageLevel && replacedRoots != nil {
 				t.saveRoots(part)
 			}
-			t.applyChange(level, part)
+			t.hashNodes(level, part.indexes)
 		}
 	})
-	top := change{indexes: whole.indexes[:0], nodes: whole.nodes[:0]}
+	top := indexes[:0]
 	for _, part := range parts {
-		top.indexes, top.nodes = append(top.indexes, part.indexes...), append(top.nodes, part.nodes...)
-		if replacedRoots != nil {
+		if top = append(top, part.indexes...); replacedRoots != nil {
 			*replacedRoots = append(*replacedRoots, part.replacedRoots...)
 		}
 	}
-	for level := splitLevel; level < levelCount; level++ {
-		t.applyChange(level, &top)
+	for level := splitLevel + 1; level < levelCount; level++ {
+		top = t.listParents(level, top)
+		t.hashNodes(level, top)
 	}
 }
 
@@ -82,45 +81,60 @@ func (c change) splitAtSubtrees(level int) (parts []change) {
 		for end < len(c.indexes) && c.indexes[end]>>level == c.indexes[end-1]>>level {
 			end++
 		}
-		parts = append(parts, change{c.indexes[:end], c.nodes[:end], c.replacedRoots[:end]})
-		c = change{c.indexes[end:], c.nodes[end:], c.replacedRoots[end:]}
+		parts = append(parts, change{c.indexes[:end], c.leaves[:end], c.replacedRoots[:end]})
+		c = change{c.indexes[end:], c.leaves[end:], c.replacedRoots[end:]}
 	}
 	return parts
 }
 
-// applyChange stores the nodes of c in level, and replaces c by the change of the next level. It reads and writes each pair of
-// siblings, which is one cache line, only once.
-func (t *PagedTree) applyChange(level int, c *change) {
-	stored, indexes, nodes := t.getLevel(level), c.indexes, c.nodes
-	if last := len(indexes) - 1; last >= 0 && int(indexes[last]|1) >= t.size>>level {
-		// The last node of a level of odd length has no parent.
-		*stored.getNode(indexes[last]), indexes = nodes[last], indexes[:last]
+func (t *PagedTree) storeLeaves(c *change) {
+	const distance = 16
+	stored := t.getLevel(0)
+	for position, index := range c.indexes {
+		prefetch.Value(stored.getNode(c.indexes[min(position+distance, len(c.indexes)-1)]))
+		*stored.getNode(index) = c.leaves[position]
 	}
-	var children [2 * batchSize]protocol.Hash
-	var position, prefetchedCount, parentCount int
-	for position < len(indexes) {
-		for end := min(position+2*batchSize, len(indexes)); prefetchedCount < end; prefetchedCount++ {
-			prefetch.Value(stored.getNode(indexes[prefetchedCount]))
-		}
-		firstParent := parentCount
-		for ; position < len(indexes) && parentCount < firstParent+batchSize; position++ {
-			index, nextIndex := indexes[position], uint32(math.MaxUint32)
-			if position+1 < len(indexes) {
-				nextIndex = indexes[position+1]
+}
+
+// listParents overwrites children, which ascend, with the indexes of their parents in level.
+func (t *PagedTree) listParents(level int, children []uint32) []uint32 {
+	if last := len(children) - 1; last >= 0 && int(children[last]/2) >= t.size>>level {
+		children = children[:last] // The last node of a level of odd length has no parent.
+	}
+	count, previous := 0, uint32(math.MaxUint32)
+	for _, child := range children {
+		children[count] = child / 2
+		// This adds 1 unless the previous child is a sibling. A branch would be mispredicted about every third time.
+		count, previous = count+int(-uint64(child/2^previous)>>63), child/2
+	}
+	return children[:count]
+}
+
+// hashNodes computes the nodes of level at indexes from their children, each pair of which is one cache line.
+func (t *PagedTree) hashNodes(level int, indexes []uint32) {
+	var jobs [digest.BatchSize]digest.Job
+	children, parents := t.getLevel(level-1), t.getLevel(level)
+	for batch := range slices.Chunk(indexes, len(jobs)) {
+		if level < PageLevel { // A node and its children are in one page.
+			for position, index := range batch {
+				page, offset := t.getResidentPage(index>>(parents.shift%32)), (parents.count+index&(parents.count-1))%PageLeafCount
+				jobs[position] = digest.NewPairJob((*[2]protocol.Hash)(page[2*offset:]), &page[offset])
 			}
-			*stored.getNode(index) = nodes[position]
-			indexes[parentCount] = index / 2
-			// This adds 1 unless the next node is a sibling. A branch would be mispredicted about every third time.
-			parentCount += int(-uint64((index^nextIndex)/2) >> 63)
+		} else {
+			for position, index := range batch {
+				jobs[position] = digest.NewPairJob(children.getPair(index), parents.upper.GetElement(index))
+			}
 		}
-		for offset, parentIndex := range indexes[firstParent:parentCount] {
-			pair := stored.getPair(parentIndex)
-			children[2*offset] = pair[0]
-			children[2*offset+1] = pair[1]
-		}
-		digest.SumPairs(nodes[firstParent:parentCount], children[:])
+		digest.RunPairJobs(jobs[:len(batch)])
 	}
-	c.indexes, c.nodes = indexes[:parentCount], nodes[:parentCount]
+}
+
+func (t *PagedTree) getResidentPage(pageIndex uint32) *Page {
+	page := t.pages[pageIndex]
+	if page == nil { // An implicit check would load the page's first cache line.
+		panic("merkle: access to an absent page")
+	}
+	return page
 }
 
 func (t *PagedTree) resizeLevels(size int) {

@@ -238,6 +238,9 @@ func (s *Store) CopyAccount(index uint32) (account protocol.Account) {
 
 // AppendHashInput appends the message of protocol.Account.ComputeHash for the record at index to output.
 func (s *Store) AppendHashInput(output []byte, index uint32) []byte {
+	if stored := s.GetRecord(index); !stored.Has(HasExtension) {
+		return appendPlainAccount(output, s.Shard, stored)
+	}
 	var account protocol.Account
 	s.readAccount(index, &account)
 	return account.AppendHashInput(output, &s.ReadExtension(index).UnusedNonces.Hash)
