@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -285,6 +286,16 @@ func (s capacitySample) addClocks() capacitySample {
 	return s
 }
 
+// limitHeapHeadroom gives the heap the headroom of a node. The load would otherwise earn it enough never to be collected.
+func limitHeapHeadroom(b *testing.B) {
+	const headroomBytes = 64 << 20
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	previous := debug.SetGCPercent(int(1 + 100*headroomBytes*uint64(*capacityShards**capacityMembers)/memory.HeapAlloc))
+	b.Cleanup(func() { debug.SetGCPercent(previous) })
+}
+
 // BenchmarkCapacity saturates real validators, with their signature checks, agreement and fsyncs, from gateways that cost nothing. It
 // omits TLS and feeds, and measures from a fifth of the transfers to nine tenths. Run it with -benchtime 1x.
 func BenchmarkCapacity(b *testing.B) { measureCapacity(b, getCapacityLoad()) }
@@ -319,7 +330,7 @@ func measureCapacity(b *testing.B, load *capacityLoad) {
 	for _, member := range members[:len(load.payloads)] {
 		member.replica.Chain().OnCommit(countTransfers)
 	}
-	runtime.GC()
+	limitHeapHeadroom(b)
 	var tasks sync.WaitGroup
 	for _, member := range members {
 		member.startMember(ctx, &tasks, members, load)
