@@ -3,6 +3,7 @@ package protocol
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"github.com/nalora/nalora/protocol/codec"
@@ -10,6 +11,12 @@ import (
 
 // Execution encodes two receipts and about two accounts per transfer. The encoders in this file write the same bytes as
 // the field-by-field definitions of those formats, with one capacity check per value and no call per field.
+
+const (
+	tagBytes = 4
+	// continuationBits marks the bytes of a varint that are not its last.
+	continuationBits uint64 = 0x8080808080808080
+)
 
 // fieldBuffer is the spare capacity of an output slice. An offset of type uint8 needs no bounds check in it, so the
 // fields that an encoder writes into one fieldBuffer must have at most 255 bytes.
@@ -29,7 +36,7 @@ func (b *fieldBuffer) putTag(tag *codec.Tag, isExtended bool) uint8 {
 	if isExtended {
 		b[3]++
 	}
-	return 4
+	return tagBytes
 }
 
 func (b *fieldBuffer) putByte(offset, value uint8) uint8 {
@@ -47,6 +54,19 @@ func (b *fieldBuffer) putVarint(offset uint8, value uint64) uint8 {
 		offset = b.putByte(offset, byte(value)|0x80)
 	}
 	return b.putByte(offset, byte(value))
+}
+
+func countVarintBytes(value uint64) int { return (9*bits.Len64(value|1) + 64) / 64 }
+
+// putMixedVarint is putVarint without a branch, for a field whose length the processor cannot predict. It writes ten bytes.
+func (b *fieldBuffer) putMixedVarint(offset uint8, value uint64) uint8 {
+	length := countVarintBytes(value)
+	spread := value&0xfffffff | value<<4&0x0fffffff00000000
+	spread = spread&0x00003fff00003fff | spread<<2&0x3fff00003fff0000
+	spread = spread&0x007f007f007f007f | spread<<1&0x7f007f007f007f00
+	binary.LittleEndian.PutUint64(b[offset:], spread|continuationBits&^(continuationBits<<(8*uint(length-1))))
+	b[int(offset)+8], b[int(offset)+9] = byte(value>>56), 1
+	return offset + uint8(length)
 }
 
 // put16Bytes is the largest copy that the compiler inlines when source and destination could overlap.
@@ -83,15 +103,15 @@ func (r *Receipt) AppendEncoding(output []byte) []byte {
 	offset = b.putByte(offset, uint8(r.Reason))
 	offset = b.putByte(offset, uint8(r.Operation))
 	offset = b.putAddress(offset, &r.Account)
-	offset = b.putVarint(offset, r.Sequence)
+	offset = b.putMixedVarint(offset, r.Sequence)
 	offset = b.putHash(offset, &r.PreviousHash)
 	offset = b.putUint64(offset, uint64(r.Time))
 	offset = b.putHash(offset, &r.TransactionID)
 	offset = b.putAddress(offset, &r.Counterparty)
-	offset = b.putVarint(offset, r.Nonce)
-	offset = b.putVarint(offset, r.Amount)
+	offset = b.putMixedVarint(offset, r.Nonce)
+	offset = b.putMixedVarint(offset, r.Amount)
 	offset = b.putVarint(offset, r.Fee)
-	offset = b.putVarint(offset, r.OutboxIndex)
+	offset = b.putMixedVarint(offset, r.OutboxIndex)
 	offset = b.putVarint(offset, uint64(len(r.Reference)))
 	output = append(commitFields(output, offset), r.Reference...)
 	if len(r.Voided) == 0 {
@@ -103,6 +123,11 @@ func (r *Receipt) AppendEncoding(output []byte) []byte {
 		output = binary.AppendUvarint(append(output, r.PaymentKey[:]...), r.ImportedNonce)
 	}
 	return output
+}
+
+// GetPreviousHashOffset returns the offset of PreviousHash in the encoding of r.
+func (r *Receipt) GetPreviousHashOffset() int {
+	return tagBytes + 3 + addressBytes + countVarintBytes(r.Sequence)
 }
 
 // AppendEncoding appends the encoding of r to output.
@@ -123,8 +148,8 @@ func (e *OutboxEntry) AppendEncoding(output []byte) []byte {
 	offset = b.putHash(offset, &e.TransactionID)
 	offset = b.putAddress(offset, &e.Sender)
 	offset = b.putAddress(offset, &e.Recipient)
-	offset = b.putVarint(offset, e.Nonce)
-	offset = b.putVarint(offset, e.Amount)
+	offset = b.putMixedVarint(offset, e.Nonce)
+	offset = b.putMixedVarint(offset, e.Amount)
 	offset = b.putVarint(offset, uint64(len(e.Reference)))
 	return append(commitFields(output, offset), e.Reference...)
 }
@@ -167,6 +192,9 @@ func (l *AccountLink) AppendEncoding(output []byte) []byte {
 	output, b := reserveFields(output)
 	return commitFields(output, b.putHash(b.putHash(b.putTag(&tagAccountLink, false), &l.AddressHash), &l.NextHash))
 }
+
+// LinkHashOffset is that of the previous Hash in the result of KeyChain.AppendLinkInput.
+const LinkHashOffset = tagBytes
 
 // AppendLinkInput appends to output the message whose hash is the Hash of k extended by key. It fits one SHA-256 block.
 func (k *KeyChain) AppendLinkInput(output []byte, key *PaymentKey) []byte {

@@ -139,7 +139,6 @@ const maxNumbersBytes = 2 * binary.MaxVarintLen64
 // measureNumbers returns the length of the amount and the nonce at the start of fields, which has at least maxNumbersBytes. The result
 // is at most that, and is unspecified if they are malformed.
 func measureNumbers(fields []byte, areVarints bool) (length int) {
-	const continuationBits = 0x8080808080808080
 	if !areVarints {
 		return 2 * 8
 	}

@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -10,15 +11,17 @@ import (
 )
 
 const (
-	// windowLength is the number of its own receipts that a chainHasher links by account before it hashes them.
-	windowLength  = segmentLength
-	lastTableBits = 12
+	// windowLength is the number of its own receipts that a chainHasher encodes before it hashes them.
+	windowLength = 512
+	tableBits    = 11
 	// goldenRatio spreads consecutive record indexes.
 	goldenRatio = 0x9e3779b1
+	// prefetchDistance is a number of receipts whose encoding takes longer than a read from another core's cache.
+	prefetchDistance = 8
 )
 
-// chainHasher hashes the receipts of one partition of the accounts. Each receipt needs the hash of its account's previous one, so it
-// hashes the oldest receipts of many accounts together.
+// chainHasher hashes the receipts of one partition of the accounts. Each receipt holds the hash of its account's previous one, and each
+// payment key extends a second chain.
 type chainHasher struct {
 	publishedCount *atomic.Int64
 	partition      uint32
@@ -32,19 +35,19 @@ type chainHasher struct {
 	leaves         []protocol.Hash
 	hashedCount    int // The receipts below it are hashed, or of other partitions.
 
-	// window holds positions in receipts. The next three fields hold indexes into it, plus one in successors and lastTable.
-	window     []uint32
-	firsts     []uint16 // The oldest receipt of each account.
-	successors [windowLength]uint16
-	lastTable  [1 << lastTableBits]uint16 // A hash table of each account's newest receipt.
+	// window holds positions in receipts. The job of each has the same index in receiptChains.
+	window []uint32
+	// previousIndexes holds the index in window of the same account's previous receipt, or -1.
+	previousIndexes          [windowLength]int16
+	accounts                 [1 << tableBits]windowAccount // A hash table.
+	messages                 []byte
+	receiptChains, keyChains digest.Chains
 }
 
-// activeChain is an account whose receipt at windowIndex is hashed next. It holds the account's hashes meanwhile, because execution
-// keeps writing to the cache lines of a busy record.
-type activeChain struct {
-	windowIndex uint16
-	entryHash   protocol.Hash
-	keys        protocol.KeyChain // Without its count.
+// windowAccount holds the indexes of an account's newest jobs, plus one. They are zero if it has none.
+type windowAccount struct {
+	index                uint32
+	lastReceipt, lastKey uint16
 }
 
 // startHashing runs hashPublished on another goroutine, unless one has yet to begin.
@@ -61,95 +64,91 @@ func (h *chainHasher) hashPublished() {
 	h.isStarted.Store(false)
 	for end := int(h.publishedCount.Load()); h.partition < h.partitionCount && h.hashedCount < end; {
 		h.fillWindow(end)
-		h.hashWindow()
+		h.encodeWindow()
+		h.receiptChains.RunJobs()
+		h.keyChains.RunJobs()
+		h.storeHashes()
 	}
 }
 
 // fillWindow takes the partition's next receipts below end.
 func (h *chainHasher) fillWindow(end int) {
-	h.window, h.firsts = h.window[:0], h.firsts[:0]
-	clear(h.lastTable[:])
-	for ; h.hashedCount < end && len(h.window) < windowLength; h.hashedCount++ {
-		accountIndex := h.owners[h.hashedCount].index
-		hash := accountIndex * goldenRatio
-		if (hash<<lastTableBits>>16)*h.partitionCount>>16 != h.partition {
-			continue
+	window, count := slices.Grow(h.window[:0], windowLength)[:windowLength], 0
+	for ; h.hashedCount < end && count < windowLength; h.hashedCount++ {
+		hash := h.owners[h.hashedCount].index * goldenRatio
+		window[count] = uint32(h.hashedCount)
+		count += int(((hash<<tableBits>>16)*h.partitionCount>>16 ^ h.partition - 1) >> 31) // It adds 1 if both partitions are equal.
+	}
+	h.window = window[:count]
+}
+
+func (h *chainHasher) findAccount(index uint32) *windowAccount {
+	for slot := index * goldenRatio >> (32 - tableBits); ; slot++ {
+		if account := &h.accounts[slot%(1<<tableBits)]; account.lastReceipt == 0 || account.index == index {
+			account.index = index
+			return account
 		}
-		windowIndex, slot := uint16(len(h.window)), hash>>(32-lastTableBits)
-		for h.lastTable[slot] != 0 && h.owners[h.window[h.lastTable[slot]-1]].index != accountIndex {
-			slot = (slot + 1) % (1 << lastTableBits)
-		}
-		if last := h.lastTable[slot]; last != 0 {
-			h.successors[last-1] = windowIndex + 1
-		} else {
-			h.firsts = append(h.firsts, windowIndex)
-		}
-		h.window, h.successors[windowIndex], h.lastTable[slot] = append(h.window, uint32(h.hashedCount)), 0, windowIndex+1
 	}
 }
 
-func (h *chainHasher) hashWindow() {
-	chains := make([]activeChain, 0, digest.BatchSize)
-	for firsts := h.firsts; len(firsts)+len(chains) > 0; chains = h.hashReceipts(chains) {
-		added := firsts[:min(len(firsts), cap(chains)-len(chains))]
-		for _, windowIndex := range added {
-			if h.partitionCount > 1 {
-				prefetch.Value(&h.receipts[h.window[windowIndex]])
-			}
-			prefetch.Value(h.owners[h.window[windowIndex]].record)
-			prefetch.Slice(h.receipts[h.window[windowIndex]].Reference)
+// encodeWindow adds the jobs of the window.
+func (h *chainHasher) encodeWindow() {
+	clear(h.accounts[:])
+	h.receiptChains.Reset()
+	h.keyChains.Reset()
+	output := h.messages[:0]
+	for windowIndex, position := range h.window {
+		if h.partitionCount > 1 {
+			h.prefetchReceipts(windowIndex)
 		}
-		for _, windowIndex := range added {
-			record := h.owners[h.window[windowIndex]].record
-			chains = chains[:len(chains)+1]
-			chain := &chains[len(chains)-1]
-			chain.windowIndex, chain.entryHash = windowIndex, record.EntryHash
-			chain.keys.Hash = record.PaymentKeys.Hash
+		receipt, owner := &h.receipts[position], h.owners[position]
+		account, start := h.findAccount(owner.index), len(output)
+		if account.lastReceipt == 0 {
+			receipt.PreviousHash = owner.record.EntryHash
 		}
-		firsts = firsts[len(added):]
+		output = digest.AppendPadding(receipt.AppendEncoding(output), start)
+		h.receiptChains.AddJob(digest.NewJob(output[start:], (*[32]byte)(&h.leaves[position])))
+		if h.previousIndexes[windowIndex] = int16(account.lastReceipt) - 1; account.lastReceipt != 0 {
+			h.receiptChains.LinkJobs(int(account.lastReceipt-1), (*[32]byte)(output[start+receipt.GetPreviousHashOffset():]))
+		}
+		if account.lastReceipt = uint16(windowIndex + 1); !receipt.PaymentKey.IsZero() {
+			output = h.addKeyJob(output, account, &owner.record.PaymentKeys, &receipt.PaymentKey)
+		}
 	}
+	h.messages = output
 }
 
-// hashReceipts hashes the next receipt of each of chains, and returns those that have another.
-func (h *chainHasher) hashReceipts(chains []activeChain) (remaining []activeChain) {
-	var hashes [digest.BatchSize]protocol.Hash
-	h.extendKeyChains(chains, &hashes)
-	protocol.HashMessages(hashes[:len(chains)], func(output []byte, position int) []byte {
-		receipt := &h.receipts[h.window[chains[position].windowIndex]]
-		receipt.PreviousHash = chains[position].entryHash
-		return receipt.AppendEncoding(output)
-	})
-	remaining = chains[:0]
-	for position := range chains {
-		chain := &chains[position]
-		receiptIndex := h.window[chain.windowIndex]
-		h.leaves[receiptIndex] = hashes[position]
-		if successor := h.successors[chain.windowIndex]; successor != 0 {
-			remaining = append(remaining, activeChain{successor - 1, hashes[position], chain.keys})
-		} else {
-			record := h.owners[receiptIndex].record
-			record.EntryHash = hashes[position]
-			record.PaymentKeys.Hash = chain.keys.Hash
-		}
-	}
-	return remaining
+// prefetchReceipts prefetches what another core has written for later receipts than the one at windowIndex.
+func (h *chainHasher) prefetchReceipts(windowIndex int) {
+	last := len(h.window) - 1
+	prefetch.Value(&h.receipts[h.window[min(windowIndex+2*prefetchDistance, last)]])
+	position := h.window[min(windowIndex+prefetchDistance, last)]
+	prefetch.Value(&h.owners[position].record.EntryHash)
+	prefetch.Slice(h.receipts[position].Reference)
 }
 
-// extendKeyChains appends the payment key of each next receipt that has one to its account's chain.
-func (h *chainHasher) extendKeyChains(chains []activeChain, hashes *[digest.BatchSize]protocol.Hash) {
-	getKey := func(position uint8) *protocol.PaymentKey {
-		return &h.receipts[h.window[chains[position].windowIndex]].PaymentKey
+// addKeyJob appends the message that extends keys, the chain of account, by key. The last job of an account writes to keys.
+func (h *chainHasher) addKeyJob(output []byte, account *windowAccount, keys *protocol.KeyChain, key *protocol.PaymentKey) []byte {
+	start := len(output)
+	output = digest.AppendPadding(keys.AppendLinkInput(output, key), start)
+	index := h.keyChains.AddJob(digest.NewJob(output[start:], (*[32]byte)(&keys.Hash)))
+	if account.lastKey != 0 {
+		h.keyChains.LinkJobs(int(account.lastKey-1), (*[32]byte)(output[start+protocol.LinkHashOffset:]))
 	}
-	keyed := make([]uint8, 0, digest.BatchSize)
-	for position := range uint8(len(chains)) {
-		if !getKey(position).IsZero() {
-			keyed = append(keyed, position)
+	account.lastKey = uint16(index + 1)
+	return output
+}
+
+// storeHashes copies the digests that have gone into messages, and sets the records' entry hashes.
+func (h *chainHasher) storeHashes() {
+	var hasSuccessor [windowLength]bool
+	for windowIndex, position := range slices.Backward(h.window) {
+		if !hasSuccessor[windowIndex] {
+			h.owners[position].record.EntryHash = h.leaves[position]
 		}
-	}
-	protocol.HashMessages(hashes[:len(keyed)], func(output []byte, index int) []byte {
-		return chains[keyed[index]].keys.AppendLinkInput(output, getKey(keyed[index]))
-	})
-	for index, position := range keyed {
-		chains[position].keys.Hash = hashes[index]
+		if previous := h.previousIndexes[windowIndex]; previous >= 0 {
+			hash := *h.receiptChains.GetDigest(int(previous))
+			h.leaves[h.window[previous]], h.receipts[position].PreviousHash, hasSuccessor[previous] = hash, hash, true
+		}
 	}
 }

@@ -11,8 +11,9 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// segmentLength is the number of receipts that execution appends before they are hashed. They fit the level 2 cache.
-const segmentLength = 1024
+// concurrentSegmentLength is the number of receipts that execution appends before it wakes the hashers on other cores. On one core it
+// hashes each window, which fits the level 2 cache together with its messages and records.
+const concurrentSegmentLength = 2 * windowLength
 
 // maxHasherCount keeps up with the serial loop. More hashers would each fill fewer lanes, and each of them reads all owners.
 const maxHasherCount = 3
@@ -65,7 +66,7 @@ func (l *receiptLog) beginBlock(table *accounts.Table, blockTime protocol.Timest
 	}
 	l.leaves, l.droppedCount = slices.Grow(l.leaves[:0], capacity), 0
 	if l.isReused && coreCount <= 1 {
-		capacity = min(capacity, segmentLength)
+		capacity = min(capacity, windowLength)
 	}
 	l.receipts, l.owners = slices.Grow(l.receipts[:0], capacity), slices.Grow(l.owners[:0], capacity)
 	l.restartHashers()
@@ -74,7 +75,7 @@ func (l *receiptLog) beginBlock(table *accounts.Table, blockTime protocol.Timest
 // appendReceipt adds an entry to the account at accountIndex. The caller can modify the result until the next call.
 // If it sets PaymentKey, it must have incremented the account's count of payment keys.
 func (l *receiptLog) appendReceipt(accountIndex uint32, kind protocol.ReceiptKind) *protocol.Receipt {
-	if count := len(l.receipts); count%segmentLength == 0 && count > 0 {
+	if count := len(l.receipts); count%windowLength == 0 && count > 0 {
 		l.finishSegment()
 	}
 	if len(l.receipts) == cap(l.receipts) || len(l.owners) == cap(l.owners) || len(l.leaves) == cap(l.leaves) {
@@ -100,7 +101,7 @@ func (l *receiptLog) appendReceipt(accountIndex uint32, kind protocol.ReceiptKin
 
 func (l *receiptLog) finishSegment() {
 	switch {
-	case l.isConcurrent:
+	case l.isConcurrent && len(l.receipts)%concurrentSegmentLength == 0:
 		l.publishedCount.Store(int64(len(l.receipts)))
 		for _, hasher := range l.listHashers() {
 			hasher.startHashing()
@@ -152,7 +153,10 @@ func (l *receiptLog) hashRemaining() {
 
 // buildTree follows hashRemaining and returns Header.Receipts. It sets the receipts and their tree in result unless isReused.
 func (l *receiptLog) buildTree(result *Result) protocol.Tree {
-	clear(l.owners) // They would keep evicted pages in memory.
+	clear(l.owners) // They would keep evicted pages in memory, as would the jobs that write to records.
+	for _, hasher := range l.listHashers() {
+		hasher.keyChains.ClearJobs()
+	}
 	if l.isReused {
 		return merkle.ComputeTreeInPlace(l.leaves)
 	}
