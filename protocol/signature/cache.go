@@ -21,8 +21,8 @@ func EnableCache() {
 
 var cacheOnce sync.Once
 
-func (c *validCache) wrapVerifier(verify func([]Item) []int) func([]Item) []int {
-	return func(items []Item) (invalidIndexes []int) {
+func (c *validCache) wrapVerifier(verify func([]Item, func()) []int) func([]Item, func()) []int {
+	return func(items []Item, pause func()) (invalidIndexes []int) {
 		var unknown []Item
 		var unknownIndexes []int
 		for index, item := range items {
@@ -33,7 +33,7 @@ func (c *validCache) wrapVerifier(verify func([]Item) []int) func([]Item) []int 
 		if len(unknown) == 0 {
 			return nil
 		}
-		failed := verify(unknown)
+		failed := verify(unknown, pause)
 		for index, item := range unknown {
 			if len(failed) > 0 && failed[0] == index {
 				invalidIndexes, failed = append(invalidIndexes, unknownIndexes[index]), failed[1:]

@@ -20,12 +20,12 @@ func TestCacheSkipsOnlyItemsThatEqualAValidOne(t *testing.T) {
 		{PublicKey: valid.PublicKey, Signature: valid.Signature, Message: message[1:]},
 	}
 	verifiedCount := 0
-	verify := new(validCache).wrapVerifier(func(unknown []Item) []int {
+	verify := new(validCache).wrapVerifier(func(unknown []Item, _ func()) []int {
 		verifiedCount = len(unknown)
 		return FindInvalid(unknown)
 	})
 	for _, expectedCount := range []int{4, 3} {
-		assert.Equal(t, []int{0, 2, 3}, verify(items))
+		assert.Equal(t, []int{0, 2, 3}, verify(items, nil))
 		assert.Equal(t, expectedCount, verifiedCount)
 	}
 }

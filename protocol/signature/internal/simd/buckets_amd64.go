@@ -4,6 +4,9 @@ package simd
 
 import "math/bits"
 
+// stepsPerPause is a number of kernel calls that take about 0.1 to 0.5 ms.
+const stepsPerPause = 1024
+
 // term is twice the index of a point, plus 1 if its digit is negative.
 type term uint16
 
@@ -18,12 +21,14 @@ type bucketWorkspace struct {
 	points     [maxPoints]affineEntry
 	nextTerms  vector
 	runningSum point
-	// bucketSums holds the running sums at the ends of the buckets, by magnitude.
-	bucketSums [maxMagnitude + 1]point
+	// bucketSums holds the running sums at the ends of the buckets, by magnitude, as the words of a point.
+	bucketSums [maxMagnitude + 1][laneCount]entry
 
+	// words holds each lane's word of the points' recoded scalars. Its padding has the purpose of that in termList.
+	words [laneCount][maxPoints + 24]uint32
 	terms [laneCount]termList
-	// bucketEnds holds positions in terms, by magnitude. A length that is a power of two saves a bounds check.
-	bucketEnds [2 * maxMagnitude][laneCount]uint16
+	// bucketEnds holds positions in terms, by magnitude.
+	bucketEnds [laneCount][maxMagnitude + 1]uint16
 	// endedLanes holds, by position in terms, a bit for each lane in which a bucket ends there. It is zero between passes.
 	endedLanes [len(termList{}) + 32]uint8
 }
@@ -36,88 +41,75 @@ func (b *bucketWorkspace) storePoints(vectorIndex int, decoded *affinePoint) {
 	storeAffineEntries(&entries, decoded)
 }
 
-// fillBuckets sorts the points from firstPoint on in each lane, by the digit of width bits at shift in that lane's word. Unlike
-// linked buckets, the result lets addTerms prefetch far enough ahead for a table of points that exceeds the level 2 cache.
-func (b *bucketWorkspace) fillBuckets(scalars []recodedScalar, firstPoint int, shift, width uint) {
-	digits, positions := &digitTablesByWidth[width], b.bucketEnds[:1<<(width-1)+1]
-	getPosition := func(next digit, lane int) *uint16 { return &b.bucketEnds[next.magnitude%(2*maxMagnitude)][lane] }
-	clear(positions)
-	// A loop over the lanes would take twice the instructions.
-	for index := firstPoint; index < len(scalars); index++ {
-		words := &scalars[index]
-		countTerm := func(lane int) { *getPosition(digits.getDigit(words[lane], shift), lane)++ }
-		countTerm(0)
-		countTerm(1)
-		countTerm(2)
-		countTerm(3)
-		countTerm(4)
-		countTerm(5)
-		countTerm(6)
-		countTerm(7)
+func (b *bucketWorkspace) setScalar(index int, recoded scalar) {
+	for pair, word := range [...]uint64{recoded.w0, recoded.w1, recoded.w2, recoded.w3} {
+		b.words[2*pair][index], b.words[2*pair+1][index] = uint32(word), uint32(word>>wordBits)
 	}
-	for lane := range laneCount {
-		var start uint16
-		for magnitude := len(positions) - 1; magnitude >= 0; magnitude-- {
-			positions[magnitude][lane], start = start, start+positions[magnitude][lane]
-		}
+}
+
+// fillBuckets sorts the points from firstPoint to before endPoint in lane, by the digit of width bits at shift in that lane's word.
+// Unlike linked buckets, the result lets addTerms prefetch far enough ahead for a table of points that exceeds the level 2 cache.
+func (b *bucketWorkspace) fillBuckets(lane, firstPoint, endPoint int, shift, width uint) {
+	const windowCount = 1 << maxWindowBits
+	var positions [windowCount]uint16 // By the value of the window, which is the digit plus zeroWindow.
+	words, terms, zeroWindow := b.words[lane][firstPoint:endPoint], &b.terms[lane], uint32(1)<<(width-1)
+	mask := (2*zeroWindow - 1) % windowCount
+	for _, word := range words {
+		positions[word>>(shift%wordBits)&mask]++
 	}
-	for index := firstPoint; index < len(scalars); index++ {
-		words, positiveTerm := &scalars[index], term(2*index)
-		storeTerm := func(lane int) {
-			next := digits.getDigit(words[lane], shift)
-			position := getPosition(next, lane)
-			b.terms[lane][*position%(1<<15)] = positiveTerm + term(next.signBit)
-			*position++
-		}
-		storeTerm(0)
-		storeTerm(1)
-		storeTerm(2)
-		storeTerm(3)
-		storeTerm(4)
-		storeTerm(5)
-		storeTerm(6)
-		storeTerm(7)
+	start := positions[0]
+	positions[0], b.bucketEnds[lane][zeroWindow] = 0, start
+	for magnitude := zeroWindow - 1; magnitude > 0; magnitude-- {
+		negative, positive := &positions[(zeroWindow-magnitude)%windowCount], &positions[(zeroWindow+magnitude)%windowCount]
+		*negative, *positive, start = start, start+*negative, start+*negative+*positive
+		b.bucketEnds[lane][magnitude] = start
+	}
+	positions[zeroWindow] = start
+	positiveTerm := uint32(2 * firstPoint)
+	for _, word := range words {
+		window := word >> (shift % wordBits) & mask
+		position := positions[window]
+		positions[window], terms[position%(1<<15)] = position+1, term(positiveTerm+(window-zeroWindow)>>31)
+		positiveTerm += 2
 	}
 }
 
 // addBuckets adds to each lane of sum the terms of its buckets 1 to bucketCount, times their magnitudes. A lane that has left its
 // last bucket goes on with the terms whose digit is zero, which reach no sum of a bucket.
-func (b *bucketWorkspace) addBuckets(sum *point, bucketCount int) {
+func (b *bucketWorkspace) addBuckets(sum *point, bucketCount int, pause func()) {
 	var magnitudes [laneCount]int
 	lastEnd := 0
 	for lane := range laneCount {
-		magnitudes[lane], lastEnd = bucketCount, max(lastEnd, int(b.bucketEnds[1][lane]))
+		magnitudes[lane], lastEnd = bucketCount, max(lastEnd, int(b.bucketEnds[lane][1]))
 		b.nextTerms[lane] = uint64(b.terms[lane][0])
-		for magnitude := 1; magnitude <= bucketCount; magnitude++ {
-			b.endedLanes[b.bucketEnds[magnitude][lane]] |= 1 << lane
+		for _, end := range b.bucketEnds[lane][1 : bucketCount+1] {
+			b.endedLanes[end] |= 1 << lane
 		}
 	}
 	b.runningSum = identityPoint
 	for position := 0; ; position++ {
 		for lanes := &b.endedLanes[position]; *lanes != 0; *lanes &= *lanes - 1 {
-			lane := bits.TrailingZeros8(*lanes)
-			for magnitude := &magnitudes[lane]; *magnitude > 0 && int(b.bucketEnds[*magnitude][lane]) == position; *magnitude-- {
-				copyLane(&b.bucketSums[*magnitude], &b.runningSum, uint16(lane))
+			lane := bits.TrailingZeros8(*lanes) % laneCount
+			for magnitude := &magnitudes[lane]; *magnitude > 0 && int(b.bucketEnds[lane][*magnitude]) == position; *magnitude-- {
+				copyLane(&b.bucketSums[*magnitude][lane], &b.runningSum, uint(lane))
 			}
 		}
 		if position == lastEnd {
 			break
+		} else if position%stepsPerPause == 0 {
+			pause()
 		}
 		addTerms(&b.runningSum, &b.points[0], &b.nextTerms, &b.terms[0][position+1])
 	}
 	for magnitude := 1; magnitude <= bucketCount; magnitude++ {
-		addPoint(sum, &b.bucketSums[magnitude])
+		addLanePoints(sum, &b.bucketSums[magnitude])
 	}
 }
 
-func copyLane(destination, source *point, lane uint16) {
+func copyLane(destination *entry, source *point, lane uint) {
 	lane %= laneCount
-	for index := range destination {
-		to, from := &destination[index], &source[index]
-		to[0][lane] = from[0][lane]
-		to[1][lane] = from[1][lane]
-		to[2][lane] = from[2][lane]
-		to[3][lane] = from[3][lane]
-		to[4][lane] = from[4][lane]
+	for index := range source {
+		to, from := (*[len(element{})]uint64)(destination[len(element{})*index:]), &source[index]
+		to[0], to[1], to[2], to[3], to[4] = from[0][lane], from[1][lane], from[2][lane], from[3][lane], from[4][lane]
 	}
 }

@@ -42,8 +42,8 @@ func requireCorrectSum(t *testing.T, v *verifier, plan *windowPlan, pointCount i
 		factor, words := v.random.IntN(len(multiples)), make([]uint64, laneCount)
 		v.setEncoding(index, parseScalar(multiples[factor].Bytes()), scalar{})
 		for lane := range words {
-			v.recoded[index][lane] = drawWindows(v.random, plan, uint8(patterns>>(8*lane)))
-			words[lane] = uint64(v.recoded[index][lane])
+			v.buckets.words[lane][index] = drawWindows(v.random, plan, uint8(patterns>>(8*lane)))
+			words[lane] = uint64(v.buckets.words[lane][index])
 		}
 		signed := new(big.Int).Sub(joinLimbs(wordBits, words...), bias)
 		total.Add(total, signed.Mul(signed, big.NewInt(int64(factor))))
@@ -100,7 +100,8 @@ func TestDenseCoefficientsHaveAtLeast128Bits(t *testing.T) {
 				for index := range items {
 					coefficient := v.scalars.coefficient.getLane(index).convertToInteger()
 					require.Less(t, coefficient.Sub(coefficient, groupOrder.convertToInteger()).BitLen(), 251)
-					for lane, word := range v.recoded[index] {
+					for lane := range laneCount {
+						word := v.buckets.words[lane][index]
 						anySet[index][lane] |= word
 						anyClear[index][lane] |= ^word
 					}

@@ -3,7 +3,6 @@
 package simd
 
 import (
-	"hash/maphash"
 	"math/bits"
 	"slices"
 )
@@ -99,7 +98,7 @@ func (w *workspace) decodeVectors(indexes []int, consume pointConsumer) (areVali
 // setPoints sets the encodings of the items' R, of the base point and of the distinct keys, in this order, and v.itemKeys.
 // It returns the number of keys, of which the base point is the first.
 func (v *verifier) setPoints(items []Item) (keyCount int) {
-	v.keySlots = append(v.keySlots[:0], make([]uint16, 4<<bits.Len(uint(len(items))))...)
+	v.keySlots = append(v.keySlots[:0], make([]keySlot, 2<<bits.Len(uint(len(items))))...)
 	v.itemKeys = v.itemKeys[:0]
 	v.setEncoding(len(items), encodedNegatedBase, baseRoot)
 	keyCount = 1
@@ -107,22 +106,36 @@ func (v *verifier) setPoints(items []Item) (keyCount int) {
 		item := &items[index]
 		v.setNonce(index, item)
 		slot := v.findKeySlot(len(items), parseScalar(item.PublicKey[:]))
-		if *slot == 0 {
-			*slot = uint16(keyCount)
+		if slot.keyIndex == 0 {
+			slot.keyIndex = uint16(keyCount)
 			v.setKey(len(items)+keyCount, item)
 			keyCount++
 		}
-		v.itemKeys = append(v.itemKeys, int(*slot))
+		v.itemKeys = append(v.itemKeys, int(slot.keyIndex))
 	}
 	return keyCount
 }
 
-// findKeySlot returns the element of v.keySlots that holds the index of key among the encodings from firstKey on, or else a zero
-// one. The hash has a secret seed, so a sender cannot choose keys that collide.
-func (v *verifier) findKeySlot(firstKey int, key scalar) *uint16 {
-	for position := maphash.Comparable(v.keySeed, key); ; position++ {
+// keySlot is empty if keyIndex is 0. Its hash spares a search the reads of other keys.
+type keySlot struct{ keyIndex, hash uint16 }
+
+func mixWords(first, second uint64) uint64 {
+	high, low := bits.Mul64(first, second)
+	return high ^ low
+}
+
+// findKeySlot returns the element of v.keySlots that holds the index of key among the encodings from firstKey on, or else an empty
+// one with its hash. The hash has secret seeds, so a sender cannot choose keys that collide.
+func (v *verifier) findKeySlot(firstKey int, key scalar) *keySlot {
+	seeds := &v.keySeeds
+	hash := mixWords(mixWords(key.w0^seeds[0], key.w1^seeds[1])^seeds[4], mixWords(key.w2^seeds[2], key.w3^seeds[3]))
+	for position := hash >> 16; ; position++ {
 		slot := &v.keySlots[position&uint64(len(v.keySlots)-1)]
-		if index := firstKey + int(*slot); *slot == 0 || v.encodings[index/laneCount].getLane(index%laneCount) == key {
+		if slot.keyIndex == 0 {
+			slot.hash = uint16(hash)
+			return slot
+		}
+		if index := uint(firstKey) + uint(slot.keyIndex); slot.hash == uint16(hash) && v.encodings[index/laneCount].getLane(int(index%laneCount)) == key {
 			return slot
 		}
 	}

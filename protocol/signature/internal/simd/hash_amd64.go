@@ -34,10 +34,13 @@ func (v *verifier) hashChallenges(state *[8]vector, items []Item) {
 		length := 64 + len(item.Message)
 		paddedLength := (length + 1 + lengthBytes + blockBytes - 1) &^ (blockBytes - 1)
 		input := slices.Grow(v.hashInputs[lane][:0], paddedLength)[:paddedLength]
-		parseScalar(item.Signature[:32]).putBytes(input)
-		parseScalar(item.PublicKey[:]).putBytes(input[32:])
+		if paddedLength-length > blockBytes {
+			clear(input[length:])
+		}
+		*(*[blockBytes]byte)(input[paddedLength-blockBytes:]) = [blockBytes]byte{}
+		*(*[16]byte)(input), *(*[16]byte)(input[16:]) = [16]byte(item.Signature[:]), [16]byte(item.Signature[16:])
+		*(*[16]byte)(input[32:]), *(*[16]byte)(input[48:]) = [16]byte(item.PublicKey[:]), [16]byte(item.PublicKey[16:])
 		copy(input[64:], item.Message)
-		clear(input[length:])
 		input[length] = 0x80
 		binary.BigEndian.PutUint64(input[paddedLength-8:], 8*uint64(length))
 		v.hashInputs[lane] = input

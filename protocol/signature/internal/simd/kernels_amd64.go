@@ -92,8 +92,10 @@ func storeAffineEntries(entries *[laneCount]*affineEntry, q *affinePoint)
 //go:noescape
 func addTerms(p *point, firstPoint *affineEntry, terms *vector, nextTerm *term)
 
+// addLanePoints takes the coordinates of a point in each of entries.
+//
 //go:noescape
-func addPoint(p, q *point)
+func addLanePoints(p *point, entries *[laneCount]entry)
 
 // maskZeroX sets mask to zero in the lanes where x is not zero.
 //

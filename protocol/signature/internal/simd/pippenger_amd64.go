@@ -69,18 +69,21 @@ func (v *verifier) checkSum(items []Item) bool {
 	return findNonzeroLanes(&v.sum) == 0
 }
 
-// weighItems draws the coefficients and sets v.recoded. It reports whether every s is canonical.
+// weighItems draws the coefficients and sets the scalars of v.buckets. It reports whether every s is canonical.
 func (v *verifier) weighItems(items []Item, keyCount int, plan *windowPlan) bool {
 	v.keySums = append(v.keySums[:0], make([]scalar, keyCount)...)
 	bias := repeatWord(plan.bias)
 	for first := 0; first < len(items); first += laneCount {
+		if first%stepsPerPause == 0 {
+			v.pause()
+		}
 		groupItems := items[first:min(len(items), first+laneCount)]
 		for lane := range groupItems {
 			// Exchanging the words in every second item gives all lanes equally many digits.
 			mask := bits.RotateLeft64(plan.nonceMask, wordBits*lane)
-			drawWords := func() uint64 { return v.random.Uint64()&mask | bias.w0&^mask }
+			drawWords := func() uint64 { return v.source.Uint64()&mask | bias.w0&^mask }
 			windows := scalar{w0: drawWords(), w1: drawWords(), w2: drawWords(), w3: drawWords()}
-			v.recoded[first+lane].setSum(windows, scalar{})
+			v.buckets.setScalar(first+lane, windows)
 			v.scalars.coefficient.setLane(lane, buildCoefficient(windows, bias))
 		}
 		if v.weighGroup(groupItems) != 0 {
@@ -92,7 +95,7 @@ func (v *verifier) weighItems(items []Item, keyCount int, plan *windowPlan) bool
 		}
 	}
 	for index, sum := range v.keySums {
-		v.recoded[len(items)+index].setSum(sum, bias)
+		v.buckets.setScalar(len(items)+index, sum.add(bias))
 	}
 	return true
 }
@@ -109,8 +112,10 @@ func (v *verifier) sumWords(plan *windowPlan, nonceCount int) {
 			firstPoint = 0
 		}
 		doubleRepeatedly(&v.sum, int(width))
-		v.buckets.fillBuckets(v.recoded[:pointCount], firstPoint, shift, width)
-		v.buckets.addBuckets(&v.sum, 1<<(width-1))
+		for lane := range laneCount {
+			v.buckets.fillBuckets(lane, firstPoint, pointCount, shift, width)
+		}
+		v.buckets.addBuckets(&v.sum, 1<<(width-1), v.pause)
 	}
 }
 

@@ -226,7 +226,7 @@ func TestInvalidItemsOfTheLargestSumAreLocated(t *testing.T) {
 	}
 	runWithEachInstructionSet(t, func(t *testing.T, _ *verifier) {
 		for range 2 { // The second call follows a failure.
-			require.Equal(t, expected, FindInvalid(items))
+			require.Equal(t, expected, FindInvalid(items, func() {}))
 		}
 	})
 }

@@ -4,7 +4,6 @@ package simd
 
 import (
 	cryptorand "crypto/rand"
-	"hash/maphash"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -52,13 +51,15 @@ type workspace struct {
 // verifier holds the memory of one call of FindInvalid.
 type verifier struct {
 	*workspace
-	random     *rand.Rand
+	source     rand.Source
+	random     *rand.Rand // Of source.
+	pause      func()     // See signature.FindInvalidWithPauses.
 	hashInputs [laneCount][]byte
 
 	keySums  []scalar
-	recoded  [maxPoints]recodedScalar // The scalars of the points.
-	keySlots []uint16                 // A hash table with linear probing. Its length is a power of two.
-	keySeed  maphash.Seed
+	recoded  [(maxStrausGroups + 1) * laneCount]recodedScalar // The scalars of the keys in checkLanes.
+	keySlots []keySlot                                        // A hash table with linear probing. Its length is a power of two.
+	keySeeds [5]uint64
 	itemKeys []int
 	// remainingSkipCount is the number of upcoming batches that go straight to checkLanes.
 	remainingSkipCount int
@@ -89,6 +90,7 @@ func takeVerifier() *verifier {
 }
 
 func releaseVerifier(v *verifier) {
+	v.pause = func() {}
 	idleVerifiers.Lock()
 	defer idleVerifiers.Unlock()
 	if len(idleVerifiers.stack) < maxIdleVerifiers {
@@ -97,14 +99,19 @@ func releaseVerifier(v *verifier) {
 }
 
 func newVerifier(source rand.Source) *verifier {
-	return &verifier{workspace: new(workspace), random: rand.New(source), keySeed: maphash.MakeSeed()}
+	v := &verifier{workspace: new(workspace), source: source, random: rand.New(source), pause: func() {}}
+	for index := range v.keySeeds {
+		v.keySeeds[index] = source.Uint64()
+	}
+	return v
 }
 
 // FindInvalid returns the ascending indexes of the invalid items. It requires IsSupported, and is safe for
-// concurrent use.
-func FindInvalid(items []Item) (invalidIndexes []int) {
+// concurrent use. A large batch calls pause every few milliseconds or sooner.
+func FindInvalid(items []Item, pause func()) (invalidIndexes []int) {
 	v := takeVerifier()
 	defer releaseVerifier(v)
+	v.pause = pause
 	var suspectIndexes []int
 	visitChunks(items, maxPippengerItems, func(offset int, chunk []Item) {
 		if len(chunk) <= maxRetriedItems || v.remainingSkipCount > 0 || !v.checkSum(chunk) {
