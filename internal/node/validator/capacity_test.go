@@ -40,9 +40,9 @@ import (
 
 var (
 	capacityMembers      = flag.Int("capacity-members", 1, "validators of each shard, which share the process's cores equally")
-	capacityShards       = flag.Int("capacity-shards", 1, "shards of BenchmarkCapacity; a third of the transfers cross if there are several")
+	capacityShards       = flag.Int("capacity-shards", 1, "shards of BenchmarkCapacity, between which a third of the transfers cross")
 	capacityTransfers    = flag.Int("capacity-transfers", 1_000_000, "transfers of each shard in a run of BenchmarkCapacity")
-	capacityZipfExponent = flag.Float64("capacity-zipf-exponent", 1, "of the firms' shares of the traffic; 3 resembles the union's busiest shard")
+	capacityZipfExponent = flag.Float64("capacity-zipf-exponent", 1, "of the firms' shares; 3 resembles the union's busiest shard")
 	capacityRoundTrip    = flag.Duration("capacity-round-trip", 0, "round trip between the validators of BenchmarkCapacity")
 )
 
@@ -203,7 +203,8 @@ func openCapacityMember(b *testing.B, network *ledgertest.Network, shard protoco
 	signer, err := keys.LoadSigner(vfs.Default, signerDirectory)
 	require.NoError(b, err)
 	m := &capacityMember{
-		id: nodeKey.PublicKey(), shard: shard, loop: eventloop.New(logger, prometheus.NewRegistry()), links: map[peer.ID]chan delayedMessage{},
+		id: nodeKey.PublicKey(), shard: shard, loop: eventloop.New(logger, prometheus.NewRegistry()),
+		links: map[peer.ID]chan delayedMessage{},
 	}
 	var gatewayIDs []peer.ID
 	for gateway := range m.windows {

@@ -39,7 +39,8 @@ var leafBatchPool = sync.Pool{New: func() any {
 	var link protocol.AccountLink
 	fillBlindedLink(&link, new(protocol.Hash), new(recordstore.Blind))
 	blindMessage := digest.AppendPadding(append(tagBlind.AppendEncoding(nil), make([]byte, len(protocol.Hash{})+8)...), 0)
-	addressMessage, linkMessage := digest.AppendPadding(new(protocol.Address).AppendEncoding(nil), 0), digest.AppendPadding(link.AppendEncoding(nil), 0)
+	addressMessage := digest.AppendPadding(new(protocol.Address).AppendEncoding(nil), 0)
+	linkMessage := digest.AppendPadding(link.AppendEncoding(nil), 0)
 	for position := range leafBatchSize {
 		copy(b.blindMessages[position][:], blindMessage)
 		copy(b.addressMessages[position][:], addressMessage)

@@ -21,8 +21,8 @@ type bucketWorkspace struct {
 	points     [maxPoints]affineEntry
 	nextTerms  vector
 	runningSum point
-	// bucketSums holds the running sums at the ends of the buckets, by magnitude, as the words of a point.
-	bucketSums [maxMagnitude + 1][laneCount]entry
+	// bucketSums holds the running sums at the ends of the buckets, by magnitude.
+	bucketSums [maxMagnitude + 1]point
 
 	// words holds each lane's word of the points' recoded scalars. Its padding has the purpose of that in termList.
 	words [laneCount][maxPoints + 24]uint32
@@ -91,7 +91,7 @@ func (b *bucketWorkspace) addBuckets(sum *point, bucketCount int, pause func()) 
 		for lanes := &b.endedLanes[position]; *lanes != 0; *lanes &= *lanes - 1 {
 			lane := bits.TrailingZeros8(*lanes) % laneCount
 			for magnitude := &magnitudes[lane]; *magnitude > 0 && int(b.bucketEnds[lane][*magnitude]) == position; *magnitude-- {
-				copyLane(&b.bucketSums[*magnitude][lane], &b.runningSum, uint(lane))
+				copyLane(&b.bucketSums[*magnitude], &b.runningSum, uint16(lane))
 			}
 		}
 		if position == lastEnd {
@@ -102,14 +102,18 @@ func (b *bucketWorkspace) addBuckets(sum *point, bucketCount int, pause func()) 
 		addTerms(&b.runningSum, &b.points[0], &b.nextTerms, &b.terms[0][position+1])
 	}
 	for magnitude := 1; magnitude <= bucketCount; magnitude++ {
-		addLanePoints(sum, &b.bucketSums[magnitude])
+		addPoint(sum, &b.bucketSums[magnitude])
 	}
 }
 
-func copyLane(destination *entry, source *point, lane uint) {
+func copyLane(destination, source *point, lane uint16) {
 	lane %= laneCount
-	for index := range source {
-		to, from := (*[len(element{})]uint64)(destination[len(element{})*index:]), &source[index]
-		to[0], to[1], to[2], to[3], to[4] = from[0][lane], from[1][lane], from[2][lane], from[3][lane], from[4][lane]
+	for index := range destination {
+		to, from := &destination[index], &source[index]
+		to[0][lane] = from[0][lane]
+		to[1][lane] = from[1][lane]
+		to[2][lane] = from[2][lane]
+		to[3][lane] = from[3][lane]
+		to[4][lane] = from[4][lane]
 	}
 }

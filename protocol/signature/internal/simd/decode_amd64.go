@@ -135,7 +135,8 @@ func (v *verifier) findKeySlot(firstKey int, key scalar) *keySlot {
 			slot.hash = uint16(hash)
 			return slot
 		}
-		if index := uint(firstKey) + uint(slot.keyIndex); slot.hash == uint16(hash) && v.encodings[index/laneCount].getLane(int(index%laneCount)) == key {
+		index := uint(firstKey) + uint(slot.keyIndex)
+		if slot.hash == uint16(hash) && v.encodings[index/laneCount].getLane(int(index%laneCount)) == key {
 			return slot
 		}
 	}

@@ -92,10 +92,8 @@ func storeAffineEntries(entries *[laneCount]*affineEntry, q *affinePoint)
 //go:noescape
 func addTerms(p *point, firstPoint *affineEntry, terms *vector, nextTerm *term)
 
-// addLanePoints takes the coordinates of a point in each of entries.
-//
 //go:noescape
-func addLanePoints(p *point, entries *[laneCount]entry)
+func addPoint(p, q *point)
 
 // maskZeroX sets mask to zero in the lanes where x is not zero.
 //

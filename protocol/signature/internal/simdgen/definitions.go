@@ -75,14 +75,9 @@ var kernelDefinitions = []struct {
 		negatedMask := k.spreadSignBit(k.shiftLeft(k.loadVectors(terms, 1, unbounded)[0], 63))
 		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), q, negatedMask))...)
 	}},
-	{"addLanePoints", func(k *kernel) {
-		const entryBytes = 3 * vectorBytes // The size of simd.entry.
-		p, entries := k.declarePointer("p"), k.declareArrayPointer("entries", entryBytes)
-		var lanes []pointer
-		for lane := range k.registerLanes {
-			lanes = append(lanes, entries.advanceBytes(entryBytes*lane))
-		}
-		q := k.convertToAddend(k.gatherPoint(lanes))
+	{"addPoint", func(k *kernel) {
+		p := k.declarePointer("p")
+		q := k.convertToAddend(k.loadPoint(k.declarePointer("q")))
 		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), q, nil))...)
 	}},
 	{"maskZeroX", func(k *kernel) {
