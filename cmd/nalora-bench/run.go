@@ -96,7 +96,7 @@ func newRunCommand() *cobra.Command {
 				return err
 			}
 			return checkRecords(command, options.Scenario, options.Schedule, options.Inventory, []string{options.RecordDirectory},
-				options.OutputDirectory)
+				options.OutputDirectory, true)
 		},
 	}
 	flags.register(command)

@@ -3,6 +3,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"time"
@@ -50,6 +51,27 @@ type Verdict struct {
 	UndecidedCauses map[string]int64 `json:"undecided_causes,omitempty"`
 	// InexactFacts counts the balances that held only within the range which transfers without a known result leave.
 	InexactFacts int64 `json:"inexact_facts,omitempty"`
+}
+
+func newVerdict() *Verdict { return &Verdict{Held: true, UndecidedCauses: map[string]int64{}} }
+
+// checkRows calls checkRow for each row index, on all cores. The result is that of calling it in order with v.
+func (v *Verdict) checkRows(h *history.History, checkRow func(index int, verdict *Verdict)) {
+	for _, part := range history.MapRanges(len(h.Rows), func(begin, end int) *Verdict {
+		part := newVerdict()
+		for index := begin; index < end; index++ {
+			checkRow(index, part)
+		}
+		return part
+	}) {
+		v.Held, v.FirstUndecided = v.Held && part.Held, cmp.Or(v.FirstUndecided, part.FirstUndecided)
+		v.Facts, v.InexactFacts = v.Facts+part.Facts, v.InexactFacts+part.InexactFacts
+		v.Violations, v.Undecided = v.Violations+part.Violations, v.Undecided+part.Undecided
+		v.Examples = append(v.Examples, part.Examples[:min(len(part.Examples), maxExamples-len(v.Examples))]...)
+		for cause, count := range part.UndecidedCauses {
+			v.UndecidedCauses[cause] += count
+		}
+	}
 }
 
 // fails counts one fact, and reports whether it is a violation, which the caller then describes.
@@ -112,17 +134,17 @@ func (v *Verdict) checkWait(
 func CheckPromises(h *history.History) map[string]*Verdict {
 	verdicts := map[string]*Verdict{}
 	for _, tag := range Tags {
-		verdicts[tag] = &Verdict{Held: true, UndecidedCauses: map[string]int64{}}
+		verdicts[tag] = newVerdict()
 	}
 	getLedger := sync.OnceValue(func() *ledger { return newLedger(h) })
 	getQueues := sync.OnceValue(func() []queue { return buildQueues(h) })
 	var checks sync.WaitGroup
 	checks.Go(func() { checkFinality(h, verdicts[Finality]) })
 	checks.Go(func() { checkExactlyOnce(h, getLedger(), verdicts[ExactlyOnce]) })
-	checks.Go(func() { checkLiveness(h, getQueues(), verdicts[Liveness]) })
+	checks.Go(func() { checkLiveness(h, getQueues, verdicts[Liveness]) })
 	checks.Go(func() { checkThreshold(h, verdicts[Threshold]) })
 	checks.Go(func() { checkLightClient(h, getLedger(), verdicts[LightClient]) })
-	checks.Go(func() { checkIsolation(h, getQueues(), verdicts[Isolation]) })
+	checks.Go(func() { checkIsolation(h, getQueues, verdicts[Isolation]) })
 	checks.Wait()
 	return verdicts
 }
@@ -133,3 +155,5 @@ func formatMicros(micros int64) string {
 
 // route is a source shard and a destination shard.
 type route struct{ source, destination int }
+
+func (r route) getIndex(h *history.History) int { return r.source*len(h.Shards) + r.destination }

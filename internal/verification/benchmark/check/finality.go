@@ -19,7 +19,7 @@ func checkFinality(h *history.History, verdict *Verdict) {
 			}
 		}
 	}
-	for index := range h.Rows {
+	verdict.checkRows(h, func(index int, verdict *Verdict) {
 		source, destination := h.GetRoute(index)
 		outcome := &h.Outcomes[index]
 		if h.IsExecuted(index) && verdict.fails(canHoldBlock(h.Shards[source], outcome.SourceBlockMicros)) {
@@ -29,7 +29,7 @@ func checkFinality(h *history.History, verdict *Verdict) {
 			verdict.fails(canHoldBlock(h.Shards[destination], outcome.CreditBlockMicros)) {
 			verdict.addViolation("row %d: the block of its credit is not in the chain of shard %d", index, destination)
 		}
-	}
+	})
 	for _, group := range h.NonceGroups {
 		firstResults := map[uint16]int{}
 		for _, index := range group {

@@ -2,9 +2,11 @@ package check
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/verification/benchmark/history"
 	"github.com/nalora/nalora/internal/verification/benchmark/record"
 )
@@ -20,36 +22,35 @@ const (
 // other shards and however many wallets are served: within maxRouteSilence of each valid transfer's
 // scheduled time, a client verifies that transfer's result. A backlog can leave that undecided, but some
 // transfer on the same route must then settle.
-func checkIsolation(h *history.History, queues []queue, verdict *Verdict) {
-	settledTimes := map[route][]int64{}
+func checkIsolation(h *history.History, getQueues func() []queue, verdict *Verdict) {
+	settledTimes := make([][]int64, len(h.Shards)*len(h.Shards))
 	for index := range h.Rows {
 		if h.IsDistinct(index) && h.Outcomes[index].Result == record.ResultSettled {
 			source, destination := h.GetRoute(index)
-			key := route{source, destination}
+			key := route{source, destination}.getIndex(h)
 			settledTimes[key] = append(settledTimes[key], h.Outcomes[index].FinalMicros)
 		}
 	}
-	for _, times := range settledTimes {
-		slices.Sort(times)
-	}
+	parallel.RunIndexes(runtime.GOMAXPROCS(0), len(settledTimes), func(key int) { slices.Sort(settledTimes[key]) })
 	var disturbances [][]history.Interval
 	for _, shard := range h.Shards {
 		disturbances = append(disturbances, h.ListDisturbances(shard))
 	}
-	for index := range h.Rows {
+	verdict.checkRows(h, func(index int, verdict *Verdict) {
 		source, destination := h.GetRoute(index)
 		isDisturbed := func(window history.Interval) bool {
 			return slices.ContainsFunc(disturbances[source], window.Overlaps) ||
 				slices.ContainsFunc(disturbances[destination], window.Overlaps)
 		}
 		if h.IsValid(index) && h.Outcomes[index].Result != record.ResultRefused {
-			checkRowIsolation(h, index, isDisturbed, settledTimes[route{source, destination}], queues, verdict)
+			checkRowIsolation(h, index, isDisturbed, settledTimes[route{source, destination}.getIndex(h)], getQueues, verdict)
 		}
-	}
+	})
 }
 
 func checkRowIsolation(
-	h *history.History, index int, isDisturbed func(history.Interval) bool, settledTimes []int64, queues []queue, verdict *Verdict,
+	h *history.History, index int, isDisturbed func(history.Interval) bool, settledTimes []int64, getQueues func() []queue,
+	verdict *Verdict,
 ) {
 	source, destination := h.GetRoute(index)
 	linkDelay, allowance := computeLinkDelay(h, index)
@@ -85,9 +86,9 @@ func checkRowIsolation(
 		wait.EndMicros = min(wait.EndMicros, window.EndMicros+1) // A later disturbance explains the rest of the wait.
 	}
 	if wait.ComputeLength() > maxRouteSilence.Microseconds() {
-		allowance += queues[source].computeDelay(h.GetSentMicros(index))
+		allowance += getQueues()[source].computeDelay(h.GetSentMicros(index))
 		if source != destination && outcome.DebitedMicros != record.Never {
-			allowance += queues[destination].computeDelay(outcome.DebitedMicros)
+			allowance += getQueues()[destination].computeDelay(outcome.DebitedMicros)
 		}
 	}
 	verdict.checkWait(h, index, wait, maxRouteSilence+linkDelay, allowance, func() string {

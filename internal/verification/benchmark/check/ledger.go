@@ -2,13 +2,18 @@ package check
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
 	"sort"
 
+	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/verification/benchmark/history"
 	"github.com/nalora/nalora/internal/verification/benchmark/record"
 	"github.com/nalora/nalora/internal/verification/benchmark/workload"
 )
+
+// Each of maxEntryWorkers passes over all rows, which is cheap beside the cache misses of its own accounts.
+const maxEntryWorkers, accountsPerTask = 4, 256
 
 // entry is one verified change of an account's balance.
 type entry struct {
@@ -56,19 +61,33 @@ func newLedger(h *history.History) *ledger {
 			l.uncertainCredits[row.Recipient] += float64(row.Amount)
 		}
 	}
-	for rank := range l.accounts.Count() {
-		entries := l.entries[l.offsets[rank]:l.offsets[rank+1]]
-		slices.SortFunc(entries, func(a, b entry) int {
-			return cmp.Or(cmp.Compare(a.blockMicros, b.blockMicros), cmp.Compare(a.change, b.change))
-		})
-		for position := 1; position < len(entries); position++ {
-			entries[position].change += entries[position-1].change
+	parallel.RunRanges(runtime.GOMAXPROCS(0), l.accounts.Count(), accountsPerTask, func(begin, end int) {
+		for rank := begin; rank < end; rank++ {
+			entries := l.entries[l.offsets[rank]:l.offsets[rank+1]]
+			slices.SortFunc(entries, func(a, b entry) int {
+				return cmp.Or(cmp.Compare(a.blockMicros, b.blockMicros), cmp.Compare(a.change, b.change))
+			})
+			for position := 1; position < len(entries); position++ {
+				entries[position].change += entries[position-1].change
+			}
 		}
-	}
+	})
 	return l
 }
 
+// visitEntries calls visit concurrently, but for each account from one goroutine.
 func (l *ledger) visitEntries(visit func(account uint32, change entry)) {
+	workerCount := min(maxEntryWorkers, runtime.GOMAXPROCS(0))
+	parallel.RunIndexes(workerCount, workerCount, func(worker int) {
+		l.visitAllEntries(func(account uint32, change entry) {
+			if account/accountsPerTask%uint32(workerCount) == uint32(worker) {
+				visit(account, change)
+			}
+		})
+	})
+}
+
+func (l *ledger) visitAllEntries(visit func(account uint32, change entry)) {
 	h := l.history
 	for index := range h.Rows {
 		if !h.IsDistinct(index) || !h.IsExecuted(index) {

@@ -24,11 +24,11 @@ const (
 
 // checkLiveness requires certificates, and a result for each valid transfer, within the bound while a shard is online.
 // Every fault has ended before the drain, so it also requires a result for every well-formed submission.
-func checkLiveness(h *history.History, queues []queue, verdict *Verdict) {
+func checkLiveness(h *history.History, getQueues func() []queue, verdict *Verdict) {
 	for _, shard := range h.Shards {
 		checkCertificationGaps(shard, verdict)
 	}
-	for index := range h.Rows {
+	verdict.checkRows(h, func(index int, verdict *Verdict) {
 		if h.IsWellFormed(index) {
 			checkResultExists(h, index, verdict)
 		}
@@ -36,18 +36,21 @@ func checkLiveness(h *history.History, queues []queue, verdict *Verdict) {
 			verdict.fails(outcome.Result != record.ResultRefused && outcome.Result != record.ResultRejected) {
 			verdict.addViolation("row %d forwards a verified credit, and was %s", index, outcome.Result)
 		}
-	}
-	for wait := range listWaits(h) {
-		linkDelay, lossAllowance := computeLinkDelay(h, wait.rowIndex)
-		allowance := wait.allowance + lossAllowance
-		if wait.ComputeLength() > wait.bound.Microseconds() {
-			allowance += queues[wait.shard].computeDelay(wait.getArrival(h))
-		}
-		verdict.checkWait(h, wait.rowIndex, wait.Interval, wait.bound+linkDelay, allowance, func() string {
-			return fmt.Sprintf("row %d waited for its %s from %s to %s, while shard %d was online",
-				wait.rowIndex, wait.step, formatMicros(wait.BeginMicros), formatMicros(wait.EndMicros), wait.shard)
+	})
+	outages := listAllRouteOutages(h)
+	verdict.checkRows(h, func(index int, verdict *Verdict) {
+		visitWaits(h, outages, index, func(wait transferWait) {
+			linkDelay, lossAllowance := computeLinkDelay(h, wait.rowIndex)
+			allowance := wait.allowance + lossAllowance
+			if wait.ComputeLength() > wait.bound.Microseconds() {
+				allowance += getQueues()[wait.shard].computeDelay(wait.getArrival(h))
+			}
+			verdict.checkWait(h, wait.rowIndex, wait.Interval, wait.bound+linkDelay, allowance, func() string {
+				return fmt.Sprintf("row %d waited for its %s from %s to %s, while shard %d was online",
+					wait.rowIndex, wait.step, formatMicros(wait.BeginMicros), formatMicros(wait.EndMicros), wait.shard)
+			})
 		})
-	}
+	})
 }
 
 // checkResultExists leaves a missing result undecided if the row's own load process left it less than half of the drain's time.
@@ -158,51 +161,42 @@ func (w *transferWait) getArrival(h *history.History) int64 {
 	return min(max(w.BeginMicros, h.GetSentMicros(w.rowIndex)), w.EndMicros)
 }
 
-// listWaits yields the waits for each debit from its scheduled time, and for each credit on another shard from its debit.
-func listWaits(h *history.History) iter.Seq[transferWait] {
-	outages := map[route][]history.Interval{}
-	listStepWaits := func(wait transferWait, path route, yield func(transferWait) bool) bool {
-		if _, isKnown := outages[path]; !isKnown {
-			outages[path] = listRouteOutages(h, path)
-		}
-		wait.shard = path.destination
-		shard := h.Shards[wait.shard]
-		faultyCount := findMaximum(shard, wait.Interval, func(condition *history.Condition) int { return condition.FaultyGatewayCount })
-		for online := range subtractOutages(wait.Interval, outages[path]) {
-			wait.Interval, wait.bound, wait.allowance = online, computeBound(shard, online), time.Duration(faultyCount)*failoverTimeout
-			if !yield(wait) {
-				return false
-			}
-		}
-		return true
+// visitWaits visits the waits of the row at index for its debit from its scheduled time, and for its credit on another shard from
+// its debit. outages is the result of listAllRouteOutages.
+func visitWaits(h *history.History, outages [][]history.Interval, index int, visit func(transferWait)) {
+	if !h.IsValid(index) || !h.IsObserved(index) {
+		return
 	}
-	getInterval := func(beginMicros, endMicros int64) history.Interval {
+	visitStep := func(step string, path route, beginMicros, endMicros int64) {
+		interval, shard := history.Interval{BeginMicros: beginMicros, EndMicros: endMicros}, h.Shards[path.destination]
 		if endMicros == record.Never {
-			endMicros = h.EndMicros
+			interval.EndMicros = h.EndMicros
 		}
-		return history.Interval{BeginMicros: beginMicros, EndMicros: endMicros}
-	}
-	return func(yield func(transferWait) bool) {
-		for index := range h.Rows {
-			if !h.IsValid(index) || !h.IsObserved(index) {
-				continue
-			}
-			source, destination := h.GetRoute(index)
-			outcome := &h.Outcomes[index]
-			resultMicros := outcome.DebitedMicros
-			if resultMicros == record.Never {
-				resultMicros = outcome.FinalMicros
-			}
-			debit := transferWait{Interval: getInterval(h.GetScheduledMicros(index), resultMicros), rowIndex: index, step: "debit"}
-			if !listStepWaits(debit, route{source, source}, yield) {
-				return
-			}
-			credit := transferWait{Interval: getInterval(resultMicros, outcome.FinalMicros), rowIndex: index, step: "credit"}
-			if source != destination && outcome.DebitedMicros != record.Never && !listStepWaits(credit, route{source, destination}, yield) {
-				return
-			}
+		faultyCount := findMaximum(shard, interval, func(condition *history.Condition) int { return condition.FaultyGatewayCount })
+		allowance := time.Duration(faultyCount) * failoverTimeout
+		for online := range subtractOutages(interval, outages[path.getIndex(h)]) {
+			visit(transferWait{online, index, path.destination, step, computeBound(shard, online), allowance})
 		}
 	}
+	source, destination := h.GetRoute(index)
+	outcome := &h.Outcomes[index]
+	if outcome.DebitedMicros == record.Never {
+		visitStep("debit", route{source, source}, h.GetScheduledMicros(index), outcome.FinalMicros)
+		return
+	}
+	if visitStep("debit", route{source, source}, h.GetScheduledMicros(index), outcome.DebitedMicros); source != destination {
+		visitStep("credit", route{source, destination}, outcome.DebitedMicros, outcome.FinalMicros)
+	}
+}
+
+// listAllRouteOutages returns the outages of each route, by its index.
+func listAllRouteOutages(h *history.History) (outages [][]history.Interval) {
+	for source := range h.Shards {
+		for destination := range h.Shards {
+			outages = append(outages, listRouteOutages(h, route{source, destination}))
+		}
+	}
+	return outages
 }
 
 // listRouteOutages returns when the destination of path cannot serve a client, or cannot get credits from its source.

@@ -1,9 +1,11 @@
 package check
 
 import (
+	"runtime"
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/verification/benchmark/history"
 )
 
@@ -19,12 +21,14 @@ type queue struct {
 
 // buildQueues returns the queue of each shard.
 func buildQueues(h *history.History) []queue {
-	queues := make([]queue, len(h.Shards))
-	for wait := range listWaits(h) {
-		q := &queues[wait.shard]
-		q.beginMicros, q.endMicros = append(q.beginMicros, wait.getArrival(h)), append(q.endMicros, wait.EndMicros)
+	queues, outages := make([]queue, len(h.Shards)), listAllRouteOutages(h)
+	for index := range h.Rows {
+		visitWaits(h, outages, index, func(wait transferWait) {
+			q := &queues[wait.shard]
+			q.beginMicros, q.endMicros = append(q.beginMicros, wait.getArrival(h)), append(q.endMicros, wait.EndMicros)
+		})
 	}
-	for shard := range queues {
+	parallel.RunIndexes(runtime.GOMAXPROCS(0), len(queues), func(shard int) {
 		q := &queues[shard]
 		slices.Sort(q.beginMicros)
 		slices.Sort(q.endMicros)
@@ -33,7 +37,7 @@ func buildQueues(h *history.History) []queue {
 			endMicros = max(endMicros, beginMicros) + serviceMicros
 			q.referenceEndMicros = append(q.referenceEndMicros, endMicros)
 		}
-	}
+	})
 	return queues
 }
 

@@ -8,6 +8,9 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nalora/nalora/internal/verification/benchmark"
 	"github.com/nalora/nalora/internal/verification/benchmark/record"
@@ -16,12 +19,15 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// merger adds one record at a time, so that it never holds two copies of all rows.
+// maxConcurrentRecords bounds the decoded records, so that a merge never holds two copies of all rows.
+const maxConcurrentRecords = 8
+
 type merger struct {
 	*History
 	fingerprint string
 	paths       map[string]string // Of the records and IDs, by file name.
 	rowIndexes  [][]int32         // By load process.
+	hasRecord   []atomic.Bool     // Likewise.
 	firstName   string
 	network     protocol.NetworkID
 	usages      map[string]record.Usage // By host name.
@@ -44,13 +50,8 @@ func Merge(s *benchmark.Scenario, schedule *workload.Schedule, inventory *benchm
 		}
 	}
 	m.addSchedule(schedule, inventory.CountProcesses(benchmark.RoleLoad))
-	for _, name := range slices.Sorted(maps.Keys(m.paths)) {
-		if filepath.Ext(name) != record.FileExtension {
-			continue
-		}
-		if err := m.addRecord(m.paths[name]); err != nil {
-			return nil, err
-		}
+	if err := m.addRecords(); err != nil {
+		return nil, err
 	}
 	if m.firstName == "" {
 		return nil, fmt.Errorf("no file under %q ends with %s", paths, record.FileExtension)
@@ -77,9 +78,10 @@ func (m *merger) addSchedule(schedule *workload.Schedule, loadCount int) {
 	partition := schedule.NewPartition(loadCount)
 	m.GetOwner = partition.GetOwner
 	m.AuditedAccounts, m.NamedAccountCount = partition.ListAuditedAccounts(), partition.NamedAccounts.Count()
-	m.Rows = slices.AppendSeq(make([]workload.Row, 0, partition.RowCount), schedule.ListRows())
+	m.Rows = schedule.CollectRows()
 	m.Outcomes = slices.Repeat([]record.Outcome{record.NewOutcome()}, len(m.Rows))
 	m.LoadIndexes, m.rowIndexes = make([]uint16, len(m.Rows)), make([][]int32, loadCount)
+	m.hasRecord = make([]atomic.Bool, loadCount)
 	for index := range m.Rows {
 		owner := partition.GetOwner(m.Rows[index].Sender)
 		m.LoadIndexes[index], m.rowIndexes[owner] = uint16(owner), append(m.rowIndexes[owner], int32(index))
@@ -92,14 +94,45 @@ func (m *merger) addSchedule(schedule *workload.Schedule, loadCount int) {
 	}
 }
 
-func (m *merger) addRecord(path string) error {
-	host, err := record.ReadFile(path)
-	if err != nil {
+func (m *merger) addRecords() error {
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(m.paths)),
+		func(name string) bool { return filepath.Ext(name) != record.FileExtension })
+	hosts := make([]*record.Host, len(names))
+	var readers errgroup.Group
+	readers.SetLimit(maxConcurrentRecords)
+	for position, name := range names {
+		readers.Go(func() (err error) {
+			hosts[position], err = m.readRecord(m.paths[name])
+			return err
+		})
+	}
+	if err := readers.Wait(); err != nil {
 		return err
 	}
-	if host.Fingerprint != m.fingerprint {
-		return fmt.Errorf("record %s is from another scenario or inventory, or from other --set values", path)
+	for _, host := range hosts {
+		if err := m.addRecord(host); err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+// readRecord returns the record at path, after it has moved the outcomes of its load processes to their rows.
+func (m *merger) readRecord(path string) (*record.Host, error) {
+	host, err := record.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if host.Fingerprint != m.fingerprint {
+		return nil, fmt.Errorf("record %s is from another scenario or inventory, or from other --set values", path)
+	}
+	for _, load := range host.Loads {
+		err = errors.Join(err, m.moveOutcomes(load))
+	}
+	return host, err
+}
+
+func (m *merger) addRecord(host *record.Host) error {
 	if m.firstName == "" {
 		m.firstName, m.Start, m.network = host.Name, host.Start, host.Network
 	} else if host.Start != m.Start || host.Network != m.network {
@@ -125,9 +158,9 @@ func (m *merger) addRecord(path string) error {
 		addWakeShare(&m.Wakes[share.WakeIndex], share)
 	}
 	for _, load := range host.Loads {
-		err = errors.Join(err, m.addLoad(load))
+		m.addLoad(load)
 	}
-	return err
+	return nil
 }
 
 func addWakeShare(wake, share *record.Wake) {
@@ -144,8 +177,8 @@ func addWakeShare(wake, share *record.Wake) {
 	}
 }
 
-// addLoad moves the outcomes of one load process to their rows.
-func (m *merger) addLoad(load *record.Load) error {
+// moveOutcomes also checks the IDs of load. It is safe for concurrent use.
+func (m *merger) moveOutcomes(load *record.Load) error {
 	indexes, merged := m.rowIndexes[load.Index], m.Loads[load.Index]
 	rowsHash := workload.HashRows(func(yield func(workload.Row) bool) {
 		for _, index := range indexes {
@@ -154,7 +187,7 @@ func (m *merger) addLoad(load *record.Load) error {
 			}
 		}
 	})
-	if !merged.IsLost || len(load.Outcomes) != len(indexes) || rowsHash != load.RowsHash {
+	if m.hasRecord[load.Index].Swap(true) || len(load.Outcomes) != len(indexes) || rowsHash != load.RowsHash {
 		return fmt.Errorf("%s has two records, or submitted other transfers than this scenario and trace yield", merged.GetProcess())
 	}
 	for position, index := range indexes {
@@ -163,6 +196,19 @@ func (m *merger) addLoad(load *record.Load) error {
 	for position, use := range load.KeyUses {
 		m.KeyUses[indexes[position]] = use
 	}
+	load.Outcomes, load.KeyUses, merged.IDsPath = nil, nil, m.paths[merged.GetProcess().String()+record.IDsExtension]
+	if merged.IDsPath == "" {
+		return nil
+	}
+	idsHash, err := record.HashIDs(merged.IDsPath)
+	if err == nil && idsHash != load.IDsHash {
+		return fmt.Errorf("%s is damaged, or from another run", merged.IDsPath)
+	}
+	return err
+}
+
+func (m *merger) addLoad(load *record.Load) {
+	indexes, merged := m.rowIndexes[load.Index], m.Loads[load.Index]
 	for _, recheck := range load.Rechecks {
 		m.Rechecks = append(m.Rechecks, record.Recheck{RowIndex: int(indexes[recheck.RowIndex]), Outcome: recheck.Outcome})
 	}
@@ -172,16 +218,8 @@ func (m *merger) addLoad(load *record.Load) error {
 	}
 	m.Reads, m.FinalBalances = append(m.Reads, load.Reads...), append(m.FinalBalances, load.FinalBalances...)
 	m.EndMicros = max(m.EndMicros, load.DrainedMicros)
-	load.Outcomes, load.KeyUses, load.Reads, load.FinalBalances, m.rowIndexes[load.Index] = nil, nil, nil, nil, nil
-	merged.Load, merged.IsLost, merged.IDsPath = *load, false, m.paths[merged.GetProcess().String()+record.IDsExtension]
-	if merged.IDsPath == "" {
-		return nil
-	}
-	idsHash, err := record.HashIDs(merged.IDsPath)
-	if err == nil && idsHash != load.IDsHash {
-		return fmt.Errorf("%s is damaged, or from another run", merged.IDsPath)
-	}
-	return err
+	load.Reads, load.FinalBalances, m.rowIndexes[load.Index] = nil, nil, nil
+	merged.Load, merged.IsLost = *load, false
 }
 
 func (m *merger) addHosts(inventory *benchmark.Inventory) {

@@ -135,6 +135,7 @@ func TestOutputFiles(t *testing.T) {
 	r := report.Build(h)
 	assert.True(t, math.IsInf(float64(r.SameShard.P99), 1), "a valid transfer that never settles is infinitely late")
 	require.NoError(t, report.WriteFiles(directory, h, r))
+	require.NoError(t, report.WriteRows(directory, h))
 	readFile := func(name string) string {
 		content, err := os.ReadFile(filepath.Join(directory, name))
 		require.NoError(t, err)

@@ -37,14 +37,18 @@ var templateFiles embed.FS
 var templates = template.Must(template.New("").
 	Funcs(template.FuncMap{"formatLatency": formatLatency, "join": joinValues[string]}).ParseFS(templateFiles, "*.tmpl"))
 
-// WriteFiles writes the output files into directory.
+// WriteRows writes HistoryFile into directory.
+func WriteRows(directory string, h *history.History) error {
+	return writeFile(filepath.Join(directory, HistoryFile), func(output *bufio.Writer) error { return writeHistory(output, h) })
+}
+
+// WriteFiles writes the other output files into directory.
 func WriteFiles(directory string, h *history.History, r *Report) error {
 	plots, err := writePlots(filepath.Join(directory, PlotDirectory), r)
 	if err != nil {
 		return err
 	}
 	return errors.Join(
-		writeFile(filepath.Join(directory, HistoryFile), func(output *bufio.Writer) error { return writeHistory(output, h) }),
 		writeFile(filepath.Join(directory, BalancesFile), func(output *bufio.Writer) error { return writeBalances(output, h) }),
 		writeFile(filepath.Join(directory, TimeFile), func(output *bufio.Writer) error { r.WriteTimeTables(output); return nil }),
 		writeFile(filepath.Join(directory, HTMLFile), func(output *bufio.Writer) error {

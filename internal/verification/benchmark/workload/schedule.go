@@ -7,9 +7,11 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
+	"runtime"
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/verification/benchmark"
 	"github.com/nalora/nalora/protocol"
 )
@@ -102,6 +104,21 @@ func NewSchedule(s *benchmark.Scenario) (*Schedule, error) {
 // ListRows yields the submissions in order of time. Generated rows are not kept in memory.
 func (s *Schedule) ListRows() iter.Seq[Row] {
 	return s.listRowsForSenders(func(uint32) bool { return true })
+}
+
+// CollectRows returns the rows of ListRows. Each of a few goroutines passes over all, and assigns the nonces of its own senders.
+func (s *Schedule) CollectRows() []Row {
+	rows, workerCount := make([]Row, s.takeCensus().rowCount), min(4, runtime.GOMAXPROCS(0))
+	parallel.RunIndexes(workerCount, workerCount, func(worker int) {
+		index, isOwn := 0, func(sender uint32) bool { return int(sender)%workerCount == worker }
+		for row := range s.listRowsForSenders(isOwn) {
+			if isOwn(row.Sender) {
+				rows[index] = row
+			}
+			index++
+		}
+	})
+	return rows
 }
 
 // listRowsForSenders yields every row, but its nonce and key are valid only if isSelected, which can be nil, accepts its sender.

@@ -330,3 +330,8 @@ func TestDominantFirmLeavesNoProcessIdle(t *testing.T) {
 		assert.NotEmpty(t, schedule.NewPartition(processCount).BuildShare(index).Rows, "process %d", index)
 	}
 }
+
+func TestCollectedRowsEqualTheListedOnes(t *testing.T) {
+	_, schedule := newSchedule(t, "load.keyed_share=0.5", "load.retry_share=0.2", "load.phone_share=0.5", "network.recent_keys=1024")
+	assert.True(t, slices.Equal(slices.Collect(schedule.ListRows()), schedule.CollectRows()))
+}
