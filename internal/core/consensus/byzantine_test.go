@@ -108,13 +108,17 @@ func TestLeadersThatFailAtAnySpacingLeaveShortGaps(t *testing.T) {
 
 // The faulty leaders finalize quickly, and their blocks are empty or full of other work.
 func TestOnlyFullBlocksWithoutTheDueWorkPostponeTheDeadlineAndOnlyOnce(t *testing.T) {
-	for fillShare, spareTime := range map[float64]time.Duration{0: 0, 1: BaseGracePeriod} {
+	for _, fillShare := range []float64{0, 1} {
 		c := startTestCluster(t, stallStakes)
 		c.establishLeader(c.nodes[1])
 		c.nodes[1].isCensoring, c.nodes[2].isCensoring, c.fillShare = true, true, fillShare
 		gap, _ := c.measureWorkGap(5 * time.Second)
-		assert.Greater(t, gap, BaseGracePeriod+spareTime+2*minTermTimeout)
-		assert.Less(t, gap, BaseGracePeriod+spareTime+2*minTermTimeout+2*testBlockInterval)
+		engine := c.nodes[6].engine
+		termCount := engine.epoch.maxTermCount
+		allowance := time.Duration(fillShare) * engine.timing.getMaxLoadAllowance(termCount)
+		expected := BaseGracePeriod + allowance/2 + 2*(minTermTimeout+allowance/time.Duration(2*termCount))
+		assert.Greater(t, gap, expected)
+		assert.Less(t, gap, expected+2*testBlockInterval)
 	}
 }
 

@@ -173,18 +173,18 @@ func (h *testChain) ExecuteProposal(now time.Time, _ peer.ID, parentHash protoco
 	return execution, nil
 }
 
-func (h *testChain) StoreProposal(_ time.Time, _ peer.ID, _ []byte, result *Result, isVoting bool) error {
+func (h *testChain) StoreProposal(_ time.Time, _ peer.ID, _ []byte, result *Result, isVoting bool) (float64, error) {
 	if !h.node.cluster.storesProposals {
-		return errors.New("storesProposals is false")
+		return 0, errors.New("storesProposals is false")
 	}
 	if h.headers[result.Header.ParentHash] == nil {
-		return ErrNotReady
+		return 0, ErrNotReady
 	}
 	h.headers[protocol.HashValue(&result.Header)] = &result.Header
 	if h.storedCount++; isVoting {
 		h.storedForVoteCount++
 	}
-	return nil
+	return h.node.cluster.fillShare, nil
 }
 
 func holdsWork(header *protocol.Header) bool { return header.Time%2 == 0 }

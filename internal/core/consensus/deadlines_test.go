@@ -167,7 +167,7 @@ func TestBackoffEndsWhenTheOnlyHonestLeaderReconnects(t *testing.T) {
 	for _, partitionDuration := range []time.Duration{6 * time.Second, 12 * time.Second} {
 		c := startDistantCluster(t, equalStakes, 25*time.Millisecond)
 		c.establishLeader(c.nodes[faultyCount])
-		c.killNodes(c.nodes[faultyCount+1 : termsPerBound]...)
+		c.killNodes(c.nodes[faultyCount+1 : len(c.nodes[0].engine.epoch.leaderIndexes)]...)
 		for _, leader := range c.nodes[:faultyCount] {
 			leader.isStuck = true
 		}

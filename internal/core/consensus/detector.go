@@ -138,11 +138,7 @@ func (e *Engine) updateRoundTrip(now time.Time) {
 	var online []sample
 	for index := range epoch.members {
 		if member := &epoch.members[index]; e.isOnline(now, index) {
-			roundTrip := links[member.id].roundTrip
-			if e.getMemberStatus(index).IsShortOfCPU { // Its pongs do not show the time that it needs for a block.
-				roundTrip = max(roundTrip, computeAffordableRoundTrip(epoch.maxTermCount))
-			}
-			online = append(online, sample{roundTrip, member.stake})
+			online = append(online, sample{links[member.id].roundTrip, member.stake})
 		}
 	}
 	slices.SortFunc(online, func(first, second sample) int { return cmp.Compare(first.roundTrip, second.roundTrip) })

@@ -29,7 +29,20 @@ func ListLeaderIndexes(document *protocol.StakeDocument) []int {
 			leaderCount++
 		}
 	}
-	return indexes[:leaderCount]
+	return indexes[:extendToHalf(document, indexes, leaderCount)]
+}
+
+// extendToHalf returns the number of leaders, from leaderCount on, that hold half of the stake. Every majority of members that keep up
+// then includes a leader. It returns leaderCount if more terms than those of the heaviest third could then lack an honest leader.
+func extendToHalf(document *protocol.StakeDocument, sortedIndexes []int, leaderCount int) int {
+	halfCount, otherStake := 0, document.SumStake()
+	for ; otherStake > document.SumStake()/2; halfCount++ {
+		otherStake -= document.Members[sortedIndexes[halfCount]].Stake
+	}
+	if halfCount > leaderCount && countTermsToThird(document, sortedIndexes[:halfCount]) <= countHeaviestThird(len(sortedIndexes)) {
+		return halfCount
+	}
+	return leaderCount
 }
 
 // countRequiredLeaders returns the fewest members at the start of sortedIndexes that hold a third of the stake without any one of them.

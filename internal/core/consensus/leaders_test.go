@@ -33,15 +33,22 @@ func TestAnyThirdOfTheMembersInConsecutiveTermsHoldsAThirdOfTheStake(t *testing.
 	}
 }
 
+func TestEveryMajorityOfEqualStakesIncludesALeader(t *testing.T) {
+	for memberCount := 1; memberCount <= 100; memberCount++ {
+		document := protocol.StakeDocument{Members: slices.Repeat([]protocol.Member{{Stake: 3}}, memberCount)}
+		require.GreaterOrEqual(t, 2*len(ListLeaderIndexes(&document)), memberCount)
+	}
+}
+
 func TestLeadersIncludeTwoHonestMembersAndNoneThatLengthensTheWorstWait(t *testing.T) {
 	for _, test := range []struct {
 		stakes                 []uint64
 		leaderCount, termCount int
 	}{
-		{equalStakes, 12, 9},
+		{equalStakes, 13, 9},
 		{slices.Repeat([]uint64{1}, 16), 9, 6},
-		{slices.Repeat([]uint64{1}, 100), 35, 34},
-		{slices.Repeat([]uint64{1}, 13), 6, 5},
+		{slices.Repeat([]uint64{1}, 100), 50, 34},
+		{slices.Repeat([]uint64{1}, 13), 7, 5},
 		{[]uint64{20, 15, 7, 6, 5, 5, 4, 4, 3, 3, 3, 3, 2, 2, 2, 2, 2, 2, 2, 2, 2, 1, 1, 1, 1}, 6, 5},
 		{[]uint64{70, 10, 10, 10}, 2, 2},
 	} {

@@ -58,7 +58,7 @@ func TestDeadLeadersCostNoMessagesOnceTheyAreSkipped(t *testing.T) {
 		startedAt := c.Now()
 		c.requireBlocks(40, 5*time.Second)
 		assert.LessOrEqual(t, c.messageCount, faultlessCount, "with the heartbeats")
-		followingLeaderCount := termsPerBound - deadCount - 1
+		followingLeaderCount := len(c.nodes[24].engine.epoch.leaderIndexes) - deadCount - 1
 		heartbeatCount := followingLeaderCount * 24 * int(c.Now()-startedAt) / int(leaderHeartbeatInterval)
 		t.Logf("%d dead leaders: %d messages per block, without heartbeats", deadCount, (c.messageCount-heartbeatCount)/40)
 		assert.Less(t, (c.messageCount-heartbeatCount)/40, 6*24, "an all-to-all round among 17 members has 408")

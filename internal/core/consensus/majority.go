@@ -184,8 +184,7 @@ func (e *Engine) verifyMajority(proposal *pendingProposal, parentHash protocol.H
 
 // storeNotarizedProposal stores the block of a proposal for which this validator will not vote. It requires isResultCertified.
 func (e *Engine) storeNotarizedProposal(now time.Time, proposal *pendingProposal) error {
-	leader := e.epoch.members[e.epoch.getLeaderIndex(proposal.view)].id
-	err := e.config.Application.StoreProposal(now, leader, proposal.Payload, proposal.result, false)
+	err := e.storeProposal(now, proposal, false)
 	if err == nil {
 		e.epoch.ensureView(proposal.view).isClosing = proposal.result.Header.IsClosing()
 	}
@@ -196,9 +195,18 @@ func (e *Engine) storeNotarizedProposal(now time.Time, proposal *pendingProposal
 func (e *Engine) storeMajorityProposal(now time.Time, proposal *pendingProposal, parentHash protocol.Hash) error {
 	err := e.verifyMajority(proposal, parentHash)
 	if err == nil {
-		err = e.config.Application.StoreProposal(now, e.epoch.getLeader().id, proposal.Payload, proposal.result, true)
+		err = e.storeProposal(now, proposal, true)
 	}
 	return e.discardInvalidResult(proposal, err)
+}
+
+func (e *Engine) storeProposal(now time.Time, proposal *pendingProposal, isVoting bool) error {
+	leader := e.epoch.members[e.epoch.getLeaderIndex(proposal.view)].id
+	fillShare, err := e.config.Application.StoreProposal(now, leader, proposal.Payload, proposal.result, isVoting)
+	if err == nil {
+		e.load.recordBlock(now, fillShare)
+	}
+	return err
 }
 
 // discardInvalidResult returns nil or ErrNotReady. After any other err, the next Tick executes proposal instead.

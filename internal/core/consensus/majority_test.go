@@ -166,18 +166,11 @@ func TestOnlyTheLeaderMaySendAResult(t *testing.T) {
 	require.ErrorIs(t, sendResult(leader, 0), ErrInvalidMessage)
 }
 
-func TestNeededSlowMemberRaisesTheRoundTripOnlyWithinTheBudget(t *testing.T) {
-	c, _ := startSlowCluster(t, func(*Result) {})
-	c.RunFor(2 * time.Second)
-	engine := c.getLeader().engine
-	require.Equal(t, computeAffordableRoundTrip(engine.epoch.maxTermCount), engine.timing.roundTrip)
-	for leaderCount := 1; leaderCount <= promisedLeaderCount; leaderCount++ {
-		raised := timing{roundTrip: computeAffordableRoundTrip(leaderCount)}
-		require.GreaterOrEqual(t, raised.getUnusedBudget(leaderCount), BaseGracePeriod)
-	}
-
-	c, _ = startUnneededSlowCluster(t)
-	require.Less(t, c.getLeader().engine.timing.roundTrip, ordinaryRoundTrip)
+func TestStoredBlocksCountAsLoad(t *testing.T) {
+	c, slow := startSlowCluster(t, func(*Result) {})
+	c.fillShare = 1
+	c.requireBlocks(3, time.Second)
+	require.Equal(t, slow.engine.timing.getMaxLoadAllowance(slow.engine.epoch.maxTermCount), slow.getStatus().LoadAllowance)
 }
 
 func TestSlowMemberStoresNoResultThatNoCertificateProves(t *testing.T) {

@@ -11,45 +11,24 @@ import (
 const (
 	// overrunTime applies to the smallest block limit. On one core, the measured times of its checks and its execution overlap.
 	overrunTime = 2 * processingAllowance
-	// overrunViewCount finalized views, and at least paceWindow, after its last overrun, a member tries to execute again.
-	overrunViewCount = 16
 	// maxLeaderOverruns is the number of consecutive overruns after which a leader gives up its term.
 	maxLeaderOverruns = 4
 )
 
 // overrunState describes the work that has exceeded overrunTime since the last block that did not.
 type overrunState struct {
-	count          int // Of executions.
-	at             time.Time
-	remainingViews int
-	isMeasured     bool // False if the process has only been paused, which says nothing about its speed.
+	count int // Of executions.
+	at    time.Time
 }
 
-// ReportOverrun tells the engine that a signature check has taken too long.
-func (e *Engine) ReportOverrun(now time.Time) {
-	e.recordBacklog(now)
-	e.overrun.isMeasured = true
-}
+// ReportOverrun tells the engine that a signature check or a Tick has taken too long.
+func (e *Engine) ReportOverrun(now time.Time) { e.overrun.at = now }
 
-// recordBacklog also runs after a long pause, when the process's input holds what it lacks.
-func (e *Engine) recordBacklog(now time.Time) {
-	if !e.hasOverrun() {
-		e.overrun.isMeasured = false
-	}
-	e.overrun.at, e.overrun.remainingViews = now, overrunViewCount
-}
-
-func (e *Engine) hasOverrun() bool {
-	return e.overrun.remainingViews > 0 || e.tickedAt.Sub(e.overrun.at) < paceWindow
-}
-
-// isKnownToBeSlow is what this validator tells the others.
-func (e *Engine) isKnownToBeSlow() bool {
-	return e.epoch.isExecutionLagging || (e.overrun.isMeasured && e.hasOverrun())
-}
+// hasOverrun ends by itself in a stall, so faulty leaders cannot keep the honest ones skipped.
+func (e *Engine) hasOverrun() bool { return e.tickedAt.Sub(e.overrun.at) < paceWindow }
 
 // isShortOfCPU reports whether this validator leaves the verification and the execution to faster members. If those are no majority,
-// the whole shard is overloaded, and that would only keep it from working ahead.
+// the whole shard is overloaded, and that would only keep it from working ahead. One whose execution lags can execute no proposal anyway.
 func (e *Engine) isShortOfCPU() bool {
 	return e.epoch.isExecutionLagging || (e.hasOverrun() && e.hasFastMajority())
 }
@@ -68,12 +47,11 @@ func (e *Engine) IsMemberShortOfCPU(id peer.ID) bool {
 	return isMember && e.epoch.members[index].status.IsShortOfCPU
 }
 
-// isTooSlowToLead ends by itself in a stall, so faulty leaders cannot keep the honest ones skipped. One slow block does not end a term.
+// isTooSlowToLead is isShortOfCPU, except that a few slow blocks do not end a term.
 func (e *Engine) isTooSlowToLead() bool {
 	epoch := e.epoch
 	isEstablished := epoch.getLeaderIndex(epoch.view) == epoch.selfIndex && !epoch.establishedAt.Before(epoch.termEnteredAt)
-	return epoch.isExecutionLagging ||
-		(e.tickedAt.Sub(e.overrun.at) < paceWindow && (!isEstablished || e.overrun.count >= maxLeaderOverruns) && e.hasFastMajority())
+	return e.isShortOfCPU() && (!isEstablished || epoch.isExecutionLagging || e.overrun.count >= maxLeaderOverruns)
 }
 
 // finishExecutions ends the executions of the previous Tick, and compares their time with overrunTime.
@@ -83,7 +61,7 @@ func (e *Engine) finishExecutions(now time.Time) {
 	for index := len(e.pace.blocks) - 1; index >= 0 && e.pace.blocks[index].finishedAt.IsZero(); index-- {
 		block := &e.pace.blocks[index]
 		block.finishedAt, executionTime = now, now.Sub(block.startedAt)
-		if block.RelativeCost > 0 { // The others are empty, or early executions.
+		if block.RelativeCost > 0 { // The others are empty.
 			verificationTime, size = verificationTime+block.VerificationTime, size+max(1, block.RelativeCost)
 		}
 	}

@@ -9,11 +9,11 @@ import (
 
 // fetchDueParent asks the signers for the block that the current view extends, once a block is due. Faulty leaders could otherwise
 // certify their blocks without the honest leader and some of its voters, and its term would time out while they fetch them.
-// A lagging validator's deadlines say nothing about the shard.
+// The deadlines of a validator that lags or is short of CPU time say nothing about the shard, and its input probably holds the block.
 func (e *Engine) fetchDueParent(now time.Time) {
 	epoch := e.epoch
 	epoch.isParentOverdue = false
-	if epoch.isLagging || !e.pollDeadline(now, e.getDueTime()) {
+	if epoch.isLagging || e.isShortOfCPU() || !e.pollDeadline(now, e.getDueTime()) {
 		return
 	}
 	if parentView, isKnown := epoch.findParentView(); isKnown && parentView > epoch.committedView {

@@ -70,13 +70,14 @@ func (e *Engine) getOwnGrant() time.Duration {
 	return granted
 }
 
-// limitGrant leaves the parts of the reserve that the spare time and the back-off take. A validator that has not recovered grants
+// limitGrant leaves the parts of the reserve that the load allowance and the back-off take. A validator that has not recovered grants
 // little, because an epoch change would repeat its probe, which recoveryAllowance does not cover.
 func (e *Engine) limitGrant(granted time.Duration) time.Duration {
 	if e.recovery.phase != PhaseRecovered {
 		granted = min(granted, BaseGracePeriod)
 	}
-	return max(0, min(granted, e.getFullReserve()-e.getEarnedSpareTime()-e.timing.getBackoff()))
+	unusedBudget := timing{roundTrip: e.timing.roundTrip}.getUnusedBudget(e.epoch.maxTermCount) - e.getLoadAllowance()
+	return max(0, min(granted, min(e.getFullReserve(), unusedBudget)-e.timing.getBackoff()))
 }
 
 // hasLeaderFailedWith reports whether the leader has failed with about as much of the reserve since the newest finalization. It then

@@ -7,23 +7,25 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-const (
-	promisedRoundTrip = 50 * time.Millisecond
-	// promisedWriteLatency is part of the measured round trip.
-	promisedWriteLatency = 8 * time.Millisecond
-	// gatewayAllowance is the time that a gateway needs to batch a transfer and to learn its result.
-	gatewayAllowance = 100 * time.Millisecond
-)
+// gatewayAllowance is the time that a gateway needs to batch a transfer and to learn its result.
+const gatewayAllowance = 100 * time.Millisecond
 
 func TestTimingBudgetAddsUpToLessThanTheLivenessBound(t *testing.T) {
 	assert.Equal(t, promisedLeaderCount, countHeaviestThird(len(equalStakes)))
 	for roundTrip := time.Duration(0); roundTrip <= promisedRoundTrip+promisedWriteLatency; roundTrip += time.Millisecond {
 		for leaderCount := 1; leaderCount <= promisedLeaderCount; leaderCount++ {
 			intervals := timing{roundTrip: roundTrip}
-			worstWait := intervals.computeWorstWait(leaderCount) + intervals.getSpareTime(leaderCount)
+			worstWait := intervals.computeWorstWait(leaderCount) + intervals.getMaxLoadAllowance(leaderCount)
 			assert.Less(t, worstWait+gatewayAllowance, livenessBound, roundTrip)
 		}
 		assert.Equal(t, 3*time.Second, ComputeLivenessBound(roundTrip))
+	}
+	for roundTrip := promisedRoundTrip; roundTrip <= time.Second; roundTrip += time.Millisecond {
+		for leaderCount := 1; leaderCount <= promisedLeaderCount; leaderCount++ {
+			intervals := timing{roundTrip: roundTrip}
+			worstWait := intervals.computeWorstWait(leaderCount) + intervals.getMaxLoadAllowance(leaderCount)
+			assert.LessOrEqual(t, worstWait, ComputeLivenessBound(roundTrip))
+		}
 	}
 	assert.Equal(t, 8200*time.Millisecond, ComputeLivenessBound(200*time.Millisecond), "the example of the documentation")
 }

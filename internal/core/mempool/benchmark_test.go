@@ -76,7 +76,7 @@ func BenchmarkVerifyBatches(b *testing.B) {
 		job = append(job, &entry{transactions: batch.Transactions, hints: batch.Hints})
 	}
 	for b.Loop() {
-		require.Empty(b, findInvalidSignatures(job, len(job)*benchmarkBatchTransactions))
+		require.Empty(b, New(Config{}).findInvalidSignatures(job, len(job)*benchmarkBatchTransactions))
 	}
 	reportTransferTime(b, len(job)*benchmarkBatchTransactions)
 }

@@ -98,7 +98,7 @@ func (p *Pool) startJobs(startedAt time.Time, sources []*source) {
 		p.verifier.activeJobCount++
 		p.verifier.overrunAt = startedAt.Add(overrunTime * time.Duration(1+transactionCount/(2*verifierJobTransactions)))
 		var invalidIndexes []int
-		p.config.Executor.Go(func() { invalidIndexes = findInvalidSignatures(job, transactionCount) }, func(now time.Time) {
+		p.config.Executor.Go(func() { invalidIndexes = p.findInvalidSignatures(job, transactionCount) }, func(now time.Time) {
 			p.verifier.activeJobCount--
 			if p.verifier.lastJobTime = now.Sub(startedAt); now.Before(p.verifier.overrunAt) {
 				p.verifier.overrunAt = time.Time{}
@@ -124,7 +124,7 @@ func (e *entry) newBatchItem(index int) signature.Item {
 var itemBuffers = sync.Pool{New: func() any { return new([]signature.Item) }}
 
 // findInvalidSignatures reads only the immutable fields of job, so it can run off the event loop.
-func findInvalidSignatures(job []*entry, transactionCount int) (invalidIndexes []int) {
+func (p *Pool) findInvalidSignatures(job []*entry, transactionCount int) (invalidIndexes []int) {
 	items := itemBuffers.Get().(*[]signature.Item)
 	*items = slices.Grow(*items, transactionCount)
 	for _, checked := range job {
@@ -132,7 +132,7 @@ func findInvalidSignatures(job []*entry, transactionCount int) (invalidIndexes [
 			*items = append(*items, checked.newBatchItem(index))
 		}
 	}
-	invalidIndexes = signature.FindInvalid(*items)
+	invalidIndexes = p.config.FindInvalidSignatures(*items)
 	*items = slices.Delete(*items, 0, len(*items))
 	itemBuffers.Put(items)
 	return invalidIndexes

@@ -13,11 +13,12 @@ import (
 // leaderRun drives the blockLimit of a leader through its views.
 type leaderRun struct {
 	blockLimit
-	now time.Time
+	now           time.Time
+	loadAllowance time.Duration
 }
 
 func (r *leaderRun) enterView(view uint64) int {
-	r.observeView(r.now, &consensus.Status{View: view, GracePeriod: consensus.BaseGracePeriod})
+	r.observeView(r.now, &consensus.Status{View: view, GracePeriod: consensus.BaseGracePeriod, LoadAllowance: r.loadAllowance})
 	return r.getCostLimit()
 }
 
@@ -57,12 +58,12 @@ func TestBlockLimitYieldsToWaitingCredits(t *testing.T) {
 	assert.Equal(t, creditBlockCost, r.proposeBlocks(15, time.Millisecond))
 }
 
-func TestViewOfAnEarlyProposalMayTakeHalfOfTheGracePeriod(t *testing.T) {
-	r := &leaderRun{now: time.Unix(1e9, 0), blockLimit: blockLimit{isFull: true}}
+func TestViewOfALoadedShardMayTakeLonger(t *testing.T) {
+	r := &leaderRun{now: time.Unix(1e9, 0), loadAllowance: time.Second}
 	r.enterView(1)
-	assert.Equal(t, creditBlockCost, r.proposeBlocks(15, consensus.BaseGracePeriod*3/5))
-	r.isEarly = true
-	assert.Equal(t, creditBlockCost/2, r.proposeBlocks(1, consensus.BaseGracePeriod*3/5))
+	assert.Equal(t, creditBlockCost, r.proposeBlocks(15, consensus.BaseGracePeriod))
+	r.loadAllowance = 0
+	assert.Equal(t, creditBlockCost/2, r.proposeBlocks(1, consensus.BaseGracePeriod))
 }
 
 func TestQuickViewsOfSmallBlocksPermitNoLargeBlock(t *testing.T) {

@@ -122,8 +122,6 @@ func (f *fetcher) handle(now time.Time, from peer.ID, payload []byte) error {
 		return f.pool.AddFetched(now, from, message.Batch, isRequired)
 	case FetchEntryRequest:
 		return f.serveEntries(now, from, message.Ranges)
-	case FetchEarlyProposal:
-		return f.application.handleEarlyProposal(from, message.Hash, message.Payload)
 	case FetchBlockRequest:
 		f.serveBlocks(now, from, &message)
 	case FetchBlockReply:

@@ -20,8 +20,7 @@ const (
 	FetchBatchReply
 	FetchBlockRequest
 	FetchBlockReply
-	FetchEntryRequest  // The reply is an offer on peer.TopicRelay.
-	FetchEarlyProposal // Hash is the parent of the block that Payload will propose.
+	FetchEntryRequest // The reply is an offer on peer.TopicRelay.
 )
 
 // FetchMessage is the payload of peer.TopicFetch.
@@ -29,7 +28,6 @@ type FetchMessage struct {
 	Kind     FetchKind
 	BatchIDs []protocol.Hash
 	Batch    []byte
-	Payload  []byte
 	Ranges   []relay.EntryRange
 	Hash     protocol.Hash
 	Height   uint64 // The requester's finalized height.
@@ -49,9 +47,6 @@ func (m *FetchMessage) Code(c *codec.Codec) {
 		c.Bytes(&m.Batch, mempool.MaxBatchBytes)
 	case FetchEntryRequest:
 		codec.List(c, &m.Ranges, protocol.MaxBlockSlices, (*relay.EntryRange).Code)
-	case FetchEarlyProposal:
-		m.Hash.Code(c)
-		c.Bytes(&m.Payload, maxEarlyPayloadBytes)
 	case FetchBlockRequest:
 		m.Hash.Code(c)
 		c.Varint(&m.Height)

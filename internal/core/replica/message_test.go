@@ -25,7 +25,6 @@ func FuzzFetchMessage(f *testing.F) {
 	codectest.Fuzz(f,
 		&FetchMessage{Kind: FetchBatchRequest, BatchIDs: []protocol.Hash{{1}}}, &FetchMessage{Kind: FetchBatchReply, Batch: []byte{1}},
 		&FetchMessage{Kind: FetchBlockRequest, Hash: protocol.Hash{1}, Height: 2},
-		&FetchMessage{Kind: FetchEarlyProposal, Hash: protocol.Hash{1}, Payload: []byte{2}},
 		&FetchMessage{Kind: FetchBlockReply, Blocks: []*protocol.Block{{}, {}}})
 }
 

@@ -43,24 +43,26 @@ func newDetailsEncoder(proposed *Proposal, candidates *protocol.Body, result *le
 }
 
 // StoreProposal implements consensus.Application. The chain verifies the transactions' signatures once the block is final.
-func (a *application) StoreProposal(now time.Time, leader peer.ID, payload []byte, result *consensus.Result, isVoting bool) error {
+func (a *application) StoreProposal(
+	now time.Time, leader peer.ID, payload []byte, result *consensus.Result, isVoting bool,
+) (fillShare float64, _ error) {
 	header, details := &result.Header, new(ResultDetails)
 	if header.ParentHash != a.chain.GetCommitted().Hash && !a.chain.HasPendingBlock(header.ParentHash) {
-		return consensus.ErrNotReady
+		return 0, consensus.ErrNotReady
 	}
 	proposed, err := a.decodeProposal(payload)
 	if err == nil {
 		err = a.addInlineBatches(now, leader, proposed)
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
 	body := proposed.Body
 	if body.Transactions, err = a.pool.ResolveUnverified(now, body.BatchIDs); err != nil {
-		return a.fetchMissingBatches(now, leader, err)
+		return 0, a.fetchMissingBatches(now, leader, err)
 	}
 	if err := codec.Decode(result.Details, details); err != nil {
-		return err
+		return 0, err
 	}
 	if len(proposed.OmittedEntries) > 0 {
 		body.Slices = details.Slices
@@ -73,15 +75,15 @@ func (a *application) StoreProposal(now time.Time, leader peer.ID, payload []byt
 		err = a.chain.StoreBlock(now, block, a.pool.HasUnverified(&block.Body))
 	}
 	if errors.Is(err, chain.ErrExecutionBehind) {
-		return consensus.ErrNotReady
+		return 0, consensus.ErrNotReady
 	} else if err != nil {
-		return err
+		return 0, err
 	}
 	a.isExecuting = true
 	if details.Successor != nil {
-		return a.chain.SetSuccessor(protocol.HashValue(header), details.Successor)
+		err = a.chain.SetSuccessor(protocol.HashValue(header), details.Successor)
 	}
-	return nil
+	return computeFillShare(countBlockSize(block)), err
 }
 
 // checkStoredBlock applies the checks of ExecuteProposal that rest on this validator's own knowledge. They apply to block, and not to

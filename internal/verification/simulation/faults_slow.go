@@ -1,10 +1,8 @@
 package simulation
 
 import (
-	"slices"
 	"time"
 
-	"github.com/nalora/nalora/internal/core/consensus"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -39,8 +37,8 @@ func (s *shard) injectSlowMembers() {
 	}
 }
 
-// hasFastMajority reports whether the members that have been healthy and fast since that time hold over half of the stake, and include a
-// leader. The liveness promise covers slow members only beside those.
+// hasFastMajority reports whether the members that have been healthy and fast since that time hold over half of the stake. The
+// liveness promise covers slow members only beside those.
 func (s *shard) hasFastMajority(committee *protocol.Committee, since time.Duration) bool {
 	isFast := func(index int) bool {
 		h := s.hostsByID[committee.Directory.NodeKeys[index]][0]
@@ -52,7 +50,7 @@ func (s *shard) hasFastMajority(committee *protocol.Committee, since time.Durati
 			stake += member.Stake
 		}
 	}
-	return stake > committee.Document.SumStake()/2 && slices.ContainsFunc(consensus.ListLeaderIndexes(&committee.Document), isFast)
+	return stake > committee.Document.SumStake()/2
 }
 
 // computeExecutor is the peer.Executor of a process for CPU-bound work.
@@ -60,9 +58,12 @@ type computeExecutor struct{ process *process }
 
 func (e computeExecutor) Go(work func(), done func(now time.Time)) {
 	p := e.process
-	if s, slow := p.host.shard, &p.host.slow; s.Now() < slow.until {
+	switch s, slow := p.host.shard, &p.host.slow; {
+	case p.core != nil:
+		p.core.runJob(threadCompute, work, done)
+	case s.Now() < slow.until:
 		s.RunAt(min(s.Now()+slow.verificationDelay, slow.until), func() { p.Go(work, done) })
-	} else {
+	default:
 		p.Go(work, done)
 	}
 }
@@ -72,10 +73,13 @@ type lowPriorityExecutor struct{ process *process }
 
 func (e lowPriorityExecutor) Go(work func(), done func(now time.Time)) {
 	p := e.process
-	if s, slow := p.host.shard, &p.host.slow; s.Now() < slow.until {
+	switch s, slow := p.host.shard, &p.host.slow; {
+	case p.core != nil:
+		p.core.runJob(threadLowPriority, work, done)
+	case s.Now() < slow.until:
 		s.countEvent("slow job with a low priority")
 		s.RunAfter(slow.executionDelay/2, func() { p.Go(work, done) }) // A step has two jobs.
-	} else {
+	default:
 		p.Go(work, done)
 	}
 }

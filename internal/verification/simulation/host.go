@@ -21,7 +21,6 @@ import (
 const (
 	dataDirectory   = "/data"
 	signerDirectory = "/signer"
-	segmentBytes    = 16 << 10
 )
 
 // host is one machine. It outlives its processes.
@@ -221,7 +220,7 @@ func (p *process) openReplica() (*replica.Replica, error) {
 			LowPriority:     lowPriorityExecutor{p},
 			LoadAllocations: func() (protocol.AllocationReader, error) { return s.allocations, nil },
 			Limits: chain.Limits{
-				SegmentBytes: segmentBytes, MirrorBytes: s.plan.getMirrorBytes(),
+				SegmentBytes: s.plan.getSegmentBytes(), MirrorBytes: s.plan.getMirrorBytes(),
 				CheckpointBlocks: s.plan.checkpointBlocks, IncrementBytes: s.plan.getIncrementBytes(), ResidentOutboxPages: 1,
 				SnapshotResponseBytes: s.plan.snapshotResponseBytes, ScrubPause: scrubPause,
 			},
@@ -247,8 +246,8 @@ func (p *process) openReplica() (*replica.Replica, error) {
 		ReadCreationTime: func(string) time.Time { return startTime.Add(h.disk.copiedAt) },
 		Network:          p, Compute: computeExecutor{p}, Random: random, Logger: logger,
 		MaxCatchUpBytes: s.plan.maxCatchUpBytes, Instances: p, RestartOrder: h.restartOrder, AbandonedBranch: h.abandonedBranch,
-		MinEarlyTransactions: s.plan.getMinEarlyTransactions(),
-		OffsiteGateways:      offsiteGateways, OffsiteWait: s.plan.offsiteWait, IsOffsiteGatewayLost: h.isOffsiteGatewayLost,
+		FindInvalidSignatures: p.findInvalidSignatures,
+		OffsiteGateways:       offsiteGateways, OffsiteWait: s.plan.offsiteWait, IsOffsiteGatewayLost: h.isOffsiteGatewayLost,
 	})
 }
 
@@ -258,7 +257,6 @@ func (h *host) killProcess() {
 		h.shard.logEvent("%s stops", h)
 		h.process.countByzantineMessages()
 		h.process.countRepairs()
-		h.process.countEarlyBlocks()
 		h.process.isDead, h.process = true, nil
 	}
 }

@@ -65,10 +65,20 @@ func (p *plan) hasBursts() bool { return p.seed%burstRunInterval == 2 && len(p.s
 
 // getMirrorBytes returns a size that holds several of the run's largest blocks, as the mirror does in production.
 func (p *plan) getMirrorBytes() uint64 {
-	if p.hasBursts() {
+	switch {
+	case p.hasFullBlocks:
+		return 32 << 20
+	case p.hasBursts():
 		return 2 << 20
 	}
 	return 128 << 10
+}
+
+func (p *plan) getSegmentBytes() uint64 {
+	if p.hasFullBlocks {
+		return 4 << 20
+	}
+	return 16 << 10
 }
 
 func (s *shard) submitBurst() {

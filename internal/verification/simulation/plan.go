@@ -54,6 +54,7 @@ type plan struct {
 	hasFirms      bool
 	hasCustomers  bool
 	hasClients    bool
+	hasFullBlocks bool
 	seed          uint64
 	faultPeriod   time.Duration
 	epochDuration time.Duration
@@ -92,14 +93,6 @@ func drawElement[T any](random *rand.Rand, elements ...T) T {
 // drawDuration draws from a log-uniform distribution, so that every time scale is exercised.
 func drawDuration(random *rand.Rand, shortest, longest time.Duration) time.Duration {
 	return time.Duration(float64(shortest) * math.Pow(float64(longest)/float64(shortest), random.Float64()))
-}
-
-// getMinEarlyTransactions lets the small blocks of every third seed be announced early.
-func (p *plan) getMinEarlyTransactions() int {
-	if p.seed%3 == 0 {
-		return 1
-	}
-	return 0
 }
 
 // getIncrementBytes makes the few accounts of every fifth seed a large state, whose checkpoints get increments.

@@ -27,6 +27,7 @@ type process struct {
 	instanceID  peer.InstanceID
 	replica     *replica.Replica
 	isDead      bool
+	core        *core // Nil unless its work takes time.
 	// component is the replica, inside the gateway and the Byzantine node unless they are nil.
 	component peer.Component
 	gateway   *gateway
@@ -51,6 +52,8 @@ func (p *process) runOnLoop(callback func(now time.Time)) {
 	case p.isDead:
 	case p.host.isPaused:
 		p.backlog = append(p.backlog, callback)
+	case p.core != nil:
+		p.core.queueInput(func() { callback(p.host.getTime()) })
 	default:
 		defer p.restartIfStateIsUnreadable()
 		callback(p.host.getTime())
@@ -126,10 +129,17 @@ func (p *process) runTick(now time.Time) {
 // Go implements peer.Executor. Jobs finish in any order.
 func (p *process) Go(work func(), done func(now time.Time)) {
 	s := p.host.shard
-	s.RunAfter(drawDuration(s.random, 100*time.Microsecond, max(5*time.Millisecond, p.host.disk.maxLatency)), func() {
-		p.runOnLoop(func(time.Time) {
-			work()
-			s.RunAfter(drawDuration(s.random, time.Microsecond, time.Millisecond), func() { p.handleInput(done) })
+	runWork := func(time.Time) {
+		work()
+		s.RunAfter(drawDuration(s.random, time.Microsecond, time.Millisecond), func() { p.handleInput(done) })
+	}
+	p.core.runAfterWork(func() {
+		s.RunAfter(drawDuration(s.random, 100*time.Microsecond, max(5*time.Millisecond, p.host.disk.maxLatency)), func() {
+			if p.core == nil {
+				p.runOnLoop(runWork)
+			} else if !p.isDead {
+				p.core.runOnThread(threadNetwork, func() { runWork(time.Time{}) })
+			}
 		})
 	})
 }
@@ -155,13 +165,22 @@ func (p *process) Send(to peer.ID, topic peer.Topic, payload []byte) {
 type link struct{ process *process }
 
 func (l link) Send(to peer.ID, topic peer.Topic, payload []byte) {
-	if !l.process.isDead {
-		l.process.host.shard.network.transmitMessage(l.process, to, topic, payload)
+	if p := l.process; !p.isDead {
+		p.core.runAfterWork(func() {
+			p.core.transferMessage(len(payload), func() { p.host.shard.network.transmitMessage(p, to, topic, payload) })
+		})
 	}
 }
 
 func (p *process) receiveMessage(from *host, topic peer.Topic, payload []byte) {
+	p.core.transferMessage(len(payload), func() { p.handleMessage(from, topic, payload) })
+}
+
+func (p *process) handleMessage(from *host, topic peer.Topic, payload []byte) {
 	p.handleInput(func(now time.Time) {
+		if p.core != nil {
+			p.core.addStep(threadLoop, time.Duration(len(payload))*decodedByteCost, nil)
+		}
 		if topic.IsTransient() { // A node's transport reuses such a payload.
 			payload = bytes.Clone(payload)
 			defer clear(payload)
@@ -177,13 +196,4 @@ func (p *process) receiveMessage(from *host, topic peer.Topic, payload []byte) {
 			s.reportViolation(TagRuntime, "%s cannot decode a %s message of %s: %v", p.host, topic, from, err)
 		}
 	})
-}
-
-// countEarlyBlocks adds those of a process that ends to the run's counts.
-func (p *process) countEarlyBlocks() {
-	if p.replica != nil {
-		executedCount, adoptedCount := p.replica.CountEarlyBlocks()
-		p.host.shard.counts["adopted early block"] += int(adoptedCount)
-		p.host.shard.counts["discarded early block"] += int(executedCount - adoptedCount)
-	}
 }
