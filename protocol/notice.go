@@ -2,6 +2,9 @@ package protocol
 
 import "github.com/nalora/nalora/protocol/codec"
 
+// maxRestartOrderBytes exceeds the encoding of every ceremony.Order.
+const maxRestartOrderBytes = 32 << 10
+
 // Notice is a statement by or about validators. It needs no account and pays no fee. Exactly one field is set.
 type Notice struct {
 	Ready    *Ready
@@ -10,6 +13,8 @@ type Notice struct {
 	// amount 0 between the two union accounts, with this hash as its TransactionID.
 	RestartOrderHash *Hash
 	RestartView      uint64 // The view of that order. See Registry.RestartView.
+	// RestartOrder is an encoded ceremony.Order of any shard. See Registry.ExecutedOrders.
+	RestartOrder []byte
 }
 
 // Code implements codec.Value.
@@ -17,10 +22,14 @@ func (n *Notice) Code(c *codec.Codec) {
 	codec.Optional(c, &n.Ready, (*Ready).Code)
 	codec.Optional(c, &n.Evidence, (*Evidence).Code)
 	if n.Ready == nil && n.Evidence == nil {
-		codec.Optional(c, &n.RestartOrderHash, (*Hash).Code)
-		c.Varint(&n.RestartView)
+		if codec.Optional(c, &n.RestartOrderHash, (*Hash).Code); n.RestartOrderHash != nil {
+			c.Varint(&n.RestartView)
+		} else {
+			c.Bytes(&n.RestartOrder, maxRestartOrderBytes)
+		}
 	}
-	if (n.Ready != nil && n.Evidence != nil) || (n.Ready == nil && n.Evidence == nil && n.RestartOrderHash == nil) {
+	isRestart := n.RestartOrderHash != nil || len(n.RestartOrder) > 0
+	if (n.Ready != nil && n.Evidence != nil) || (n.Ready == nil && n.Evidence == nil && !isRestart) {
 		c.Failf("notice must hold exactly one statement")
 	}
 }

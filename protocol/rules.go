@@ -52,6 +52,8 @@ type Rules struct {
 	ChecksResolutions bool
 	// AcceptsRestartNotices lets the first notice of a block append restart markers.
 	AcceptsRestartNotices bool
+	// ExecutesRestartOrders admits Notice.RestartOrder.
+	ExecutesRestartOrders bool
 	// RequiresActivationStake activates a version with IsActivationStake instead of a quorum, and accepts withdrawn announcements.
 	RequiresActivationStake bool
 	// AcceptsAuthorizations admits KindAuthorize, KindRelease and KindCapture.
@@ -79,7 +81,7 @@ func buildRules() []Rules {
 	version5.Version, version5.bodyTagVersion, version5.Layout = Version5, 5, LayoutSplit
 	version5.AcceptsAuthorizations = true
 	version5.RecentKeyLifetime = 20 * time.Second
-	version5.RequiresActivationStake = true
+	version5.RequiresActivationStake, version5.ExecutesRestartOrders = true, true
 
 	return []Rules{version1, version2, version4, version5}
 }

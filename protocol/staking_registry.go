@@ -130,13 +130,36 @@ type Registry struct {
 	// RestartView is 0, or the view of the newest restart order that has taken effect, and selects version 4. Every later epoch begins
 	// with that view, so no vote of an abandoned epoch belongs to it. RestartHeight is the height of the order's block.
 	RestartView, RestartHeight uint64
+	// ExecutedOrders holds, by shard, the restart order with the highest counter that a block of this shard has executed, whether or
+	// not it has taken effect. It ends with the last shard that has one, and selects version 5 unless it is empty.
+	ExecutedOrders []ExecutedOrder
+}
+
+// ExecutedOrder is the view of a restart order, and the hash of its content.
+type ExecutedOrder struct {
+	View uint64
+	Hash Hash
+}
+
+// Code implements codec.Value.
+func (o *ExecutedOrder) Code(c *codec.Codec) {
+	c.Varint(&o.View)
+	o.Hash.Code(c)
+}
+
+// GetExecutedOrder returns the zero value if no order of shard has been executed.
+func (r *Registry) GetExecutedOrder(shard ShardID) ExecutedOrder {
+	if int(shard) >= len(r.ExecutedOrders) {
+		return ExecutedOrder{}
+	}
+	return r.ExecutedOrders[shard]
 }
 
 // Code implements codec.Value.
 func (r *Registry) Code(c *codec.Codec) {
 	r.codeTestFields(c)
-	extensionCount := c.VersionedTag(tagRegistry, r.isExtended(), r.Issued|r.Redeemed != 0, r.RestartView != 0)
-	isExtended, hasTotals, hasRestart := extensionCount >= 1, extensionCount >= 2, extensionCount >= 3
+	extensionCount := c.VersionedTag(tagRegistry, r.isExtended(), r.Issued|r.Redeemed != 0, r.RestartView != 0, len(r.ExecutedOrders) > 0)
+	isExtended, hasTotals, hasRestart, hasOrders := extensionCount >= 1, extensionCount >= 2, extensionCount >= 3, extensionCount >= 4
 	r.DocumentHash.Code(c)
 	r.Parameters.Code(c)
 	r.Union.Code(c)
@@ -164,8 +187,13 @@ func (r *Registry) Code(c *codec.Codec) {
 	}
 	if hasRestart {
 		c.Varint(&r.RestartHeight)
-		if c.Varint(&r.RestartView); r.RestartView == 0 {
+		if c.Varint(&r.RestartView); r.RestartView == 0 && !hasOrders {
 			c.Failf("registry of version 4 has no restart view")
+		}
+	}
+	if hasOrders {
+		if codec.List(c, &r.ExecutedOrders, MaxShards, (*ExecutedOrder).Code); len(r.ExecutedOrders) == 0 {
+			c.Failf("registry of version 5 has no executed restart order")
 		}
 	}
 }

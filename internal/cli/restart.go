@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,8 @@ const (
 type restartOrderFile struct {
 	Version int `json:"version"`
 	ceremony.Order
+	// IssuedAt is the name of Counter before version 5.
+	IssuedAt ceremony.Counter `json:"issued_at_us,omitempty"`
 }
 
 func loadRestartOrder(path string) (*ceremony.Order, error) {
@@ -35,6 +38,7 @@ func loadRestartOrder(path string) (*ceremony.Order, error) {
 	if err := configfile.DecodeJSONFile(path, restartOrderFileVersion, &file); err != nil {
 		return nil, err
 	}
+	file.Counter = cmp.Or(file.Counter, file.IssuedAt)
 	if err := checkLostNodeCount(&file.Content); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -50,7 +54,7 @@ func checkLostNodeCount(order *ceremony.Content) error {
 
 // checkReplaceableOrder fails unless path is absent, empty or an earlier restart order.
 func checkReplaceableOrder(path string) error {
-	if order, err := loadRestartOrder(path); err == nil && order.IssuedAt != 0 {
+	if order, err := loadRestartOrder(path); err == nil && order.Counter != 0 {
 		return nil
 	}
 	return checkReplaceable(path)
@@ -58,13 +62,13 @@ func checkReplaceableOrder(path string) error {
 
 // saveRestartOrder also prints everything that an approval signs.
 func saveRestartOrder(command *cobra.Command, path string, order *ceremony.Order) error {
-	if err := configfile.EncodeJSONFile(path, restartOrderFile{restartOrderFileVersion, *order}); err != nil {
+	if err := configfile.EncodeJSONFile(path, restartOrderFile{Version: restartOrderFileVersion, Order: *order}); err != nil {
 		return err
 	}
 	var text strings.Builder
-	fmt.Fprintf(&text, "Restart order for shard %d of network %s, issued at %s\n"+
+	fmt.Fprintf(&text, "Restart order for shard %d of network %s, with the counter %d\n"+
 		"  continue epoch %d after block %s, notarized in view %d",
-		order.Shard, order.Network, order.IssuedAt.Time().Format(time.RFC3339), order.Epoch, order.BlockHash, order.BlockView)
+		order.Shard, order.Network, order.Counter, order.Epoch, order.BlockHash, order.BlockView)
 	for _, shard := range order.StalledShards {
 		fmt.Fprintf(&text, "\n  accept a cursor of shard %d from before this order", shard)
 	}
@@ -123,6 +127,7 @@ func checkProposerStatus(status *validator.Status, order *ceremony.Content) erro
 func newProposeRestartCommand() *cobra.Command {
 	var outputPath string
 	var order ceremony.Order
+	var knownCounter ceremony.Counter
 	command := setNodeAction(&cobra.Command{
 		Use: "propose-restart", Short: "Write the order that restarts a shard whose vote logs are lost",
 		Long: "It names the highest notarized block that the members know. Every member, candidate, gateway and archive of the " +
@@ -137,8 +142,8 @@ func newProposeRestartCommand() *cobra.Command {
 			return err
 		}
 		order.Network, order.Shard, order.Epoch = status.Network, status.Shard, status.Epoch
-		// Nodes compare block times with the order's time, and a restored host's own clock can be as old as its snapshot.
-		order.IssuedAt = protocol.NewTimestamp(status.CommitteeTime)
+		// A restored host's own clock can be as old as its snapshot.
+		order.Counter = max(status.RestartCounter, knownCounter).SelectNext(status.CommitteeTime)
 		order.BlockView, order.BlockHash = uint64(status.NotarizedView), status.RestartBlock
 		return saveRestartOrder(command, outputPath, &order)
 	})
@@ -156,6 +161,7 @@ func newProposeRestartCommand() *cobra.Command {
 			order.LostNodes = append(order.LostNodes, id)
 			return err
 		})
+	command.Flags().Int64Var((*int64)(&knownCounter), "above-counter", 0, "exceed this `counter` of an order that the shard has forgotten")
 	command.Flags().BoolVar(&order.IsArchiveLost, "lost-archive", false, "revert any final block that only the archive holds")
 	return command
 }

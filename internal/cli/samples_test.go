@@ -17,6 +17,7 @@ func TestVersion1SamplesVerify(t *testing.T) {
 	order, err := loadRestartOrder("testdata/restart-order-v1.json")
 	require.NoError(t, err)
 	require.Len(t, order.Approvals, 1)
+	require.EqualValues(t, 1799400000000000, order.Counter)
 
 	owner, err := protocol.ParseAddress("nal1qqqq0kwp2w2lj9njrg667r7jnran42t3ravs23wzw9")
 	require.NoError(t, err)

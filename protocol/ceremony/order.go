@@ -14,10 +14,9 @@ import (
 const (
 	// minRestartView is below the view of every order. Ordinary progress would need a billion terms in one epoch to reach it.
 	minRestartView = 1 << 50
-	// minViewJump tells a further restart in the same epoch from ordinary progress. It is 65,536 terms, and an order exceeds
-	// the previous one by more unless it was issued within 66 s.
+	// minViewJump tells a further restart in the same epoch from ordinary progress. It is 65,536 terms.
 	minViewJump = 1 << 36
-	// minSkippedViews is 1,024 terms, which an order skips unless it was issued about 1 s after the previous one.
+	// minSkippedViews is 1,024 terms, which every order skips.
 	minSkippedViews = 1 << 30
 	maxApprovals    = 64
 )
@@ -42,12 +41,12 @@ type Content struct {
 	Network protocol.NetworkID `json:"network"`
 	Shard   protocol.ShardID   `json:"shard"`
 	Epoch   uint64             `json:"epoch"`
-	// IssuedAt determines the view of the restart, so that a later order has a higher view.
-	IssuedAt protocol.Timestamp `json:"issued_at_us"`
+	// Counter determines the view of the restart, and must exceed that of every earlier order of the shard.
+	Counter Counter `json:"counter"`
 	// BlockView is that of the highest notarized block, or 0 for the block before the epoch. See chain.FindRestartBlock for BlockHash.
 	BlockView uint64        `json:"block_view"`
 	BlockHash protocol.Hash `json:"block_hash"`
-	// StalledShards need a restart too, so they can prove no cursor that is newer than the order. Their newest one counts instead.
+	// StalledShards need a restart too, so they cannot execute the order. Their newest cursor counts instead.
 	StalledShards []protocol.ShardID `json:"stalled_shards,omitempty"`
 	// LostNodes need not respond to the ceremony. A final block that only they hold is reverted.
 	LostNodes []protocol.PublicKey `json:"lost_nodes,omitempty"`
@@ -63,7 +62,7 @@ func (o *Content) Code(c *codec.Codec) {
 	o.Network.Code(c)
 	o.Shard.Code(c)
 	c.Varint(&o.Epoch)
-	o.IssuedAt.Code(c)
+	c.Int64((*int64)(&o.Counter))
 	c.Varint(&o.BlockView)
 	o.BlockHash.Code(c)
 	codec.List(c, &o.StalledShards, protocol.MaxShards, (*protocol.ShardID).Code)
@@ -92,10 +91,14 @@ func (o *Order) Approve(key *protocol.PrivateKey) {
 	o.Approvals = protocol.AddApproval(o.Approvals, key, &o.Content)
 }
 
-// VerifyApprovals checks that union has approved the order. It ignores other keys, which a shard with another union may need.
-func (o *Order) VerifyApprovals(union *protocol.Union) error {
-	approvals := slices.DeleteFunc(slices.Clone(o.Approvals), func(approval protocol.Approval) bool {
+// ListApprovalsOf omits the approvals by other keys than those of union, which a shard with another union may need.
+func (o *Order) ListApprovalsOf(union *protocol.Union) []protocol.Approval {
+	return slices.DeleteFunc(slices.Clone(o.Approvals), func(approval protocol.Approval) bool {
 		return !slices.Contains(union.Keys, approval.Key)
 	})
-	return union.VerifyApprovals(approvals, &o.Content)
+}
+
+// VerifyApprovals checks that union has approved the order.
+func (o *Order) VerifyApprovals(union *protocol.Union) error {
+	return union.VerifyApprovals(o.ListApprovalsOf(union), &o.Content)
 }

@@ -370,8 +370,10 @@ func TestReplayedRestartOrderDoesNotCompleteAnOldLog(t *testing.T) {
 }
 
 func TestOnlyARestartOrderLooksLikeARestart(t *testing.T) {
-	issuedAt := protocol.NewTimestamp(testStart)
-	first, second := GetRestartView(issuedAt), GetRestartView(issuedAt.Add(70*time.Second))
+	counter := ceremony.Counter(0).SelectNext(testStart)
+	first, second := counter.GetView(), counter.SelectNext(time.Time{}).GetView()
+	assert.Equal(t, GetFirstView(uint64(testStart.UnixMilli())), first, "the view of an order of version 4")
+	assert.True(t, ceremony.IsRestartBetween(1, ceremony.Counter(0).SelectNext(time.Time{}).GetView()))
 	assert.True(t, ceremony.IsRestartBetween(GetFirstView(1_000_000), first))
 	assert.True(t, ceremony.IsRestartBetween(first+1000*TermLength, second))
 	assert.False(t, ceremony.IsRestartBetween(1, GetFirstView(100_000_000)))

@@ -29,13 +29,6 @@ func (r *Restart) code(c *codec.Codec) {
 // restartTimeout is the time without a notarization after which the signer of an uncertified order asks for another.
 const restartTimeout = 5 * time.Second
 
-// MaxRestartTime is the latest time of a restart order. It leaves half of all terms for the views that follow.
-const MaxRestartTime = protocol.Timestamp(1<<63/TermLength) * 1000
-
-// GetRestartView returns the view of an order from issuedAt: the first of the term whose number is that time in milliseconds.
-// No shard passes one term per millisecond, so a later order has a higher view than all that followed an earlier one.
-func GetRestartView(issuedAt protocol.Timestamp) uint64 { return GetFirstView(uint64(issuedAt) / 1000) }
-
 // Reasons for which a validator has not signed its Restart.
 var (
 	errRestartUnneeded      = errors.New("this validator is voting, so the shard needs no restart")

@@ -14,7 +14,8 @@ import (
 // the order's view. If the shard resumes without the order, a quorum of its members revokes the record.
 //
 // The order also reverts the credits of its abandoned transfers, which a lost node of one of its StalledShards may hold. So the
-// slices of such a shard are refused too, unless they follow a later ceremony, until a quorum of its members shows that it has continued.
+// slices of such a shard are refused too, unless they follow a later ceremony, until a quorum of its members shows that it has
+// executed the order.
 
 // revocation is the progress of the check whether an order has abandoned any block of one shard.
 type revocation struct {
@@ -54,7 +55,7 @@ func (c *Checker) IsAbandoned(source *protocol.CertifiedHeader) bool {
 	})
 }
 
-// isReverted reports whether a recorded restart order, unless it is revoked, reverts the block of source. Its time proves nothing.
+// isReverted reports whether a recorded restart order, unless it is revoked, reverts the block of source.
 func (c *Checker) isReverted(source *protocol.CertifiedHeader) bool {
 	vote := &source.Certificate.Vote
 	return c.matchOrders(vote.Shard, func(record *orderRecord) bool { return record.Shard == vote.Shard && record.abandonsVote(vote) })
@@ -65,38 +66,12 @@ func (c *Checker) isClosingAbandoned(closing *protocol.CertifiedHeader) bool {
 	header := &closing.Header
 	return c.config.Chain.GetCommitted().PeerDocuments[header.Shard].Epoch <= header.Epoch &&
 		slices.ContainsFunc(c.orders, func(record *orderRecord) bool {
-			isAbandoned := record.precedesRestart(closing) && closing.Certificate.Vote.HeaderHash != record.BlockHash &&
-				header.Time < record.IssuedAt && !record.isRevoked()
+			isAbandoned := record.precedesRestart(closing) && closing.Certificate.Vote.HeaderHash != record.BlockHash && !record.isRevoked()
 			if isAbandoned && header.Shard != c.shard {
 				record.revocations[header.Shard].needsCheck = true
 			}
 			return isAbandoned
 		})
-}
-
-// ListRestartedShards returns the shards with an order that names this one as stalled, and may have reverted transfers that the
-// block of blockTime has credited.
-func (c *Checker) ListRestartedShards(blockTime protocol.Timestamp) (shards []protocol.ShardID) {
-	for _, record := range c.orders {
-		if record.Shard != c.shard && slices.Contains(record.StalledShards, c.shard) && c.mayHoldRevertedCredit(record, blockTime) {
-			shards, record.isBypassNeeded = append(shards, record.Shard), blockTime >= record.IssuedAt // See serveBypass.
-		}
-	}
-	return shards
-}
-
-// mayHoldRevertedCredit cannot rely on blockTime alone, which can be ahead of the order of record. It also needs hasInboxProof, or this
-// validator's recovery, which needs a block that a quorum has voted for since its start.
-func (c *Checker) mayHoldRevertedCredit(record *orderRecord, blockTime protocol.Timestamp) bool {
-	isProved := c.hasInboxProof(record) || c.config.IsRecovered()
-	return (blockTime < record.IssuedAt || !isProved) && !record.isRevoked()
-}
-
-// hasInboxProof reports whether another shard's order, which names this one as stalled, is known to have reverted none of its credits.
-// A credited header from after the order shows that, as do a later ceremony of this shard, a stored revocation and a third of its stake.
-func (c *Checker) hasInboxProof(record *orderRecord) bool {
-	return max(getViewPosition(c.credited[record.Shard]).view, c.config.Chain.GetCommitted().Registry.RestartView) >= record.view ||
-		record.isRevocationSaved || record.isBypassShown
 }
 
 // discardSlices drops the buffered slices of a shard that order affects.
@@ -113,10 +88,6 @@ func (c *Checker) discardSlices(now time.Time, shard protocol.ShardID, order *ce
 
 func (c *Checker) requestRevocations() {
 	for _, record := range c.orders {
-		if slices.Contains(record.StalledShards, c.shard) && !record.isRevoked() && !record.isRevocationSaved &&
-			getViewPosition(c.credited[record.Shard]).view < record.view && c.config.IsRecovered != nil && c.config.IsRecovered() {
-			record.revocations[record.Shard].needsCheck = true // The next start would need that shard: see mayHoldRevertedCredit.
-		}
 		for _, shard := range record.listAffectedShards() {
 			if check := record.revocations[shard]; check.needsCheck {
 				check.needsCheck = false
@@ -156,45 +127,13 @@ func (r *orderRecord) isOutlivedBy(header *protocol.CertifiedHeader) bool {
 	return header != nil && header.Header.Epoch > r.Epoch && r.precedesRestart(header)
 }
 
-// revokeCreditedOrders finds the orders of other shards that a credited header has bypassed. That needs no response of their members.
-// A shard that an order names as stalled may have credited an abandoned header, whose time can be ahead of the order.
-func (c *Checker) revokeCreditedOrders() {
-	for _, record := range c.orders {
-		if slices.Contains(record.StalledShards, c.shard) && !record.isRevocationSaved {
-			continue
-		}
-		newest := c.credited[record.Shard]
-		if (record.isOutlivedBy(newest) || record.isBypassedBy(newest)) && newest.Header.Time >= record.IssuedAt {
-			record.revocations[record.Shard].isProved = true
-		}
-	}
-}
-
-// revokeBypassedOrders finds the orders of this shard that it has resumed without. A node that returns with abandoned blocks has
-// bypassed the order too, but none of its blocks is newer than the order.
-func (c *Checker) revokeBypassedOrders() {
-	for _, record := range c.orders {
-		if record.Shard != c.shard || record.isDecided || c.config.Chain.GetCommitted().Header.Time < record.IssuedAt {
-			continue
-		}
-		var last *protocol.CertifiedHeader
-		record.isDecided = true
-		c.config.Executor.Go(func() { last = c.readLastHeader(record.Epoch) }, func(time.Time) {
-			isBypassed := record.isBypassedBy(last)
-			record.revocations[c.shard].isProved = isBypassed
-			record.isDecided = isBypassed || (last != nil && last.Header.Epoch == record.Epoch && last.Certificate.Vote.View >= record.view)
-		})
-	}
-}
-
 // serveRevocation responds if this shard has bypassed its own order, or has continued after another shard's.
 func (c *Checker) serveRevocation(requester peer.ID, order *ceremony.Order) {
 	if !c.isOwnNetwork(order) {
 		return
 	}
 	record := cmp.Or(c.findOrder(protocol.HashValue(&order.Content)), newOrderRecord(order))
-	hasContinued := order.Shard != c.shard && c.config.IsRecovered != nil && c.config.IsRecovered() &&
-		!c.mayHoldRevertedCredit(record, c.config.Chain.GetCommitted().Header.Time)
+	hasContinued := order.Shard != c.shard && c.hasExecuted(record)
 	isOutlived := record.isOutlivedBy(c.config.Chain.Tip())
 	c.runForPeer(requester, func() {
 		if hasContinued || isOutlived || (order.Shard == c.shard && record.isBypassedBy(c.readLastHeader(order.Epoch))) {

@@ -2,7 +2,6 @@ package crosscheck
 
 import (
 	"slices"
-	"time"
 
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
@@ -12,21 +11,16 @@ import (
 // would revert asks for a finalization of the order's epoch. One above the order's view proves that this order or a later one has
 // taken effect. A later order can keep the tip, so within that epoch the node halts only for a header that conflicts with it.
 
-// maxLiveTipOffset is the largest difference between the clock and the time of a tip that the shard is still extending.
-const maxLiveTipOffset = 3 * time.Second
-
-// listRevertingOrders returns the orders of this shard that would revert the tip and may have taken effect. A block after an order's
-// time suggests a bypass, but rests on clocks. So a node accepts that only of a live tip, or, unless the order names it as lost, once the
-// keys of the order's epoch are no longer bonded.
+// listRevertingOrders returns the orders of this shard that would revert the tip and may have taken effect. It omits one whose epoch's
+// keys are no longer bonded, unless it names this node as lost.
 func (c *Checker) listRevertingOrders() []*orderRecord {
 	tip := c.config.Chain.Tip()
 	return slices.DeleteFunc(slices.Clone(c.orders), func(record *orderRecord) bool {
 		if tip == nil || record.Shard != c.shard || !record.abandonsVote(&tip.Certificate.Vote) {
 			return true
 		}
-		isLive := c.tickedAt.Sub(tip.Header.Time.Time()).Abs() <= maxLiveTipOffset
 		isUnbonded := tip.Header.Epoch > record.Epoch+protocol.UnbondingEpochs && !slices.Contains(record.LostNodes, c.config.Self)
-		return (tip.Header.Time >= record.IssuedAt || record.isRevoked()) && (isLive || isUnbonded)
+		return isUnbonded || record.isRevoked() || c.hasExecuted(record)
 	})
 }
 

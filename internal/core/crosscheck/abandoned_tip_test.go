@@ -23,10 +23,9 @@ func TestViewAboveAnOrderHaltsOnlyANodeOfAnotherBranch(t *testing.T) {
 		ahead.Reference.CloseEpoch()
 		ahead.AdvanceToTip()
 		order := returning.buildOrderAt(1)
-		order.IssuedAt = returning.Tip().Header.Time + 1
 		record := newOrderRecord(order)
 		unused := *order // A later order that never took effect must not hide that one.
-		unused.IssuedAt = order.IssuedAt.Add(time.Hour)
+		unused.Counter = order.Counter.SelectNext(time.Time{})
 		returning.checker.orders = append(returning.checker.orders, record, newOrderRecord(&unused))
 		returning.checker.requestRestartProof()
 
@@ -40,18 +39,6 @@ func TestViewAboveAnOrderHaltsOnlyANodeOfAnotherBranch(t *testing.T) {
 	}
 }
 
-func TestRecoveredValidatorAsksForTheRevocationOfAnOrderThatNamesItsShard(t *testing.T) {
-	f := newFixture(t, 2)
-	order := f.buildOrderAt(1)
-	order.Shard, order.StalledShards = 1, []protocol.ShardID{0}
-	f.checker.orders = append(f.checker.orders, newOrderRecord(order))
-	for _, isRecovered := range []bool{false, true} {
-		f.checker.config.IsRecovered = func() bool { return isRecovered }
-		f.checker.requestRevocations()
-		require.Equal(t, isRecovered, len(f.sentMessages) > 0)
-	}
-}
-
 func TestRevokedOrderDoesNotDelayAStalledShardAfterARestart(t *testing.T) {
 	f := newFixture(t, 2)
 	order := f.buildOrderAt(1)
@@ -62,8 +49,7 @@ func TestRevokedOrderDoesNotDelayAStalledShardAfterARestart(t *testing.T) {
 		f.checker.saveOrders()
 		f.RunJobs()
 		f.openChecker(t)
-		f.checker.config.IsRecovered = func() bool { return false }
-		require.Equal(t, isRevoked, len(f.checker.ListRestartedShards(order.IssuedAt)) == 0)
+		require.Equal(t, isRevoked, len(f.checker.ListRestartedShards(f.GetCommitted())) == 0)
 	}
 }
 
@@ -75,7 +61,6 @@ func TestWitnessOfAnAbandonedEpochIsIgnored(t *testing.T) {
 		f.Reference.CloseEpoch()
 		chaintest.AppendTransfers(f.Reference, 0, 1)
 		abandoned := f.Reference.CertifyHeight(f.Reference.State.Head().Header.Height)
-		order.IssuedAt = abandoned.Header.Time + 1
 		f.checker.orders = append(f.checker.orders, newOrderRecord(order))
 		isObserved := false
 		f.checker.config.ObserveLaterCertificate = func(*protocol.Certificate) { isObserved = true }
@@ -87,30 +72,17 @@ func TestWitnessOfAnAbandonedEpochIsIgnored(t *testing.T) {
 }
 
 // A lost node of the order's shard could otherwise prove a reverted credit.
-func TestOutboxProofOfAnAbandonedEpochIsIgnoredWhateverItsTime(t *testing.T) {
+func TestOutboxProofOfAnAbandonedEpochIsIgnored(t *testing.T) {
 	f := newFixture(t, 2)
 	order := f.buildOrderAt(1)
 	order.Shard = 1
 	record := newOrderRecord(order)
 	f.checker.orders = append(f.checker.orders, record)
 	proof := new(OutboxProof)
-	proof.Source.Header = protocol.Header{Shard: 1, Epoch: 1, Time: order.IssuedAt + 1}
+	proof.Source.Header = protocol.Header{Shard: 1, Epoch: 1}
 	f.checker.outboxQueries[1].proof = proof
 	for view, isAccepted := range map[uint64]bool{1: false, record.view: true} {
 		proof.Source.Certificate.Vote = protocol.Vote{Shard: 1, Epoch: 1, View: view}
 		require.Equal(t, isAccepted, f.checker.GetOutboxProof(1) != nil)
-	}
-}
-
-func TestUnusedFutureOrderOfAClosingBlockNeedsNoNotice(t *testing.T) {
-	f := newFixture(t, 1)
-	f.Reference.CloseEpoch()
-	f.AdvanceToTip()
-	order := f.buildOrderAt(1)
-	order.BlockHash, order.IssuedAt = f.GetCommitted().Hash, f.Tip().Header.Time.Add(time.Hour)
-	f.checker.orders = append(f.checker.orders, newOrderRecord(order))
-	for lead, noticeCount := range map[time.Duration]int{0: 1, time.Minute: 0} {
-		f.checker.tickedAt = order.IssuedAt.Time().Add(-lead)
-		require.Len(t, f.checker.ListRestartNotices(order.BlockHash), noticeCount)
 	}
 }

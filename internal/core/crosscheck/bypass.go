@@ -12,8 +12,6 @@ import (
 // A node outside the committee cannot tell whether an order of its shard is certified until the first new block. So it commits no
 // block of a view that the order skips until its sources have bypassed the order: members with a third of the stake, who then do not
 // sign it, or an upstream that follows the same rule.
-//
-// A validator that has installed a snapshot asks the same of another shard's order that names its shard as stalled. See hasInboxProof.
 
 // bypassCheck is the progress of the question whether the sources have bypassed an order.
 type bypassCheck struct {
@@ -68,9 +66,6 @@ func (c *Checker) tickBypassCheck(now time.Time) (next time.Time) {
 func (c *Checker) serveBypass(requester peer.ID, record *orderRecord) {
 	response := &message{revokedOrderHash: &record.hash, affectedShard: c.shard}
 	if record.Shard != c.shard {
-		if c.isOwnNetwork(record.Order) && (c.hasInboxProof(record) || record.isRevoked()) {
-			c.sendMessage(requester, response)
-		}
 		return
 	}
 	if slices.Contains(record.LostNodes, c.config.Self) && !record.isRevoked() && !c.isOwnMember(c.config.Self) {
@@ -91,6 +86,6 @@ func (c *Checker) recordBypass(from peer.ID, orderHash protocol.Hash) {
 	}
 	record.bypassers = append(record.bypassers, from)
 	_, isMember := c.config.Directory.FindShard(from)
-	record.isBypassShown = record.isBypassShown || (!isMember && record.Shard == c.shard) ||
+	record.isBypassShown = record.isBypassShown || !isMember ||
 		protocol.IntersectsQuorums(c.sumStake(c.shard, func(id peer.ID) bool { return slices.Contains(record.bypassers, id) }))
 }

@@ -122,6 +122,7 @@ func Open(config Config) (*Checker, error) {
 		return nil, err
 	}
 	c.previousTip = config.Chain.Tip()
+	c.revokeBypassedOrders()
 	config.Chain.OnCommit(c.handleCommit)
 	config.Directory.RefuseAbandoned(c.isClosingAbandoned)
 	c.loadCreditedHeaders()
@@ -132,7 +133,7 @@ func (c *Checker) handleCommit(_ time.Time, results []*ledger.Result, tip *proto
 	for _, result := range results {
 		c.credited.addSlices(result.Block.Body.Slices)
 	}
-	c.revokeCreditedOrders()
+	c.revokeBypassedOrders()
 	c.saveCreditedHeaders()
 	if len(results) == 0 && c.previousTip != nil { // A snapshot can be of another branch, and only its holders can compare them.
 		for _, id := range c.listLocalPeers() {
@@ -172,10 +173,8 @@ func (c *Checker) Handle(now time.Time, from peer.ID, payload []byte) error {
 		return err
 	}
 	c.recordRejoin(from, received.header)
-	var record *orderRecord
-	if order := received.order; order != nil && (shard == c.shard || shard == order.Shard) {
-		record = c.recordOrder(now, order)
-	}
+	c.recordOrder(now, received.requesterOrder)
+	record := c.recordOrder(now, received.order)
 	if err := c.dispatchMessage(now, from, shard, received, record); err != nil {
 		c.offenders.AddPenalty(now, from)
 		return fmt.Errorf("witness message: %w", err)
@@ -233,8 +232,12 @@ func (c *Checker) respondToOtherShard(requester peer.ID, shard protocol.ShardID,
 	if own := c.findNewestOwnOrder(func(*orderRecord) bool { return true }); own != nil {
 		response.order = own.Order // The requester's whole shard may have lost it.
 	}
-	if record != nil && record.isSaved && !record.isRevoked() &&
-		(c.config.MayConfirmOrder == nil || c.config.MayConfirmOrder(c.tickedAt, record.Order)) {
+	for _, known := range c.orders {
+		if known.Shard == shard {
+			response.requesterOrder = known.Order
+		}
+	}
+	if record != nil && c.mayConfirm(record) {
 		response.recordedOrderHash, response.stalledPositions = &record.hash, c.listStalledPositions(record.Order)
 	}
 	if getBufferedHeader := c.config.GetBufferedHeader; getBufferedHeader != nil {

@@ -132,7 +132,6 @@ func (c *Checker) loadCreditedHeaders() {
 		for shard, header := range found.headers {
 			c.credited[shard] = pickHigher(c.credited[shard], pickHigher(header, stored.headers[shard]))
 		}
-		c.revokeCreditedOrders()
 	})
 }
 

@@ -8,8 +8,7 @@ import (
 	"github.com/nalora/nalora/protocol/ceremony"
 )
 
-// RequireCursors makes the query go on until each other shard has recorded order, and has proved its channel in a block that is
-// not older than order. Any block of one of its StalledShards suffices.
+// RequireCursors makes the query go on until each other shard has confirmed order, and has proved its channel.
 func (c *Checker) RequireCursors(order *ceremony.Order) { c.ownOrder = newOrderRecord(order) }
 
 // GetCursor returns the newest proved record that shard keeps of its channel with this shard. It is nil until a quorum of that
@@ -36,14 +35,12 @@ func (c *Checker) coversResponder(shard protocol.ShardID, response *message) boo
 	return !response.hasPendingSlices && known != nil && response.cursor != nil && !isEarlier(&known.Tip, &response.cursor.Tip)
 }
 
-// recordCursor ignores a cursor, which may be nil, that is too old or whose committee is unknown.
+// recordCursor ignores a cursor, which may be nil, that is older than the known one or whose committee is unknown.
 func (c *Checker) recordCursor(shard protocol.ShardID, cursor *Cursor) error {
 	if c.ownOrder == nil || cursor == nil || shard == c.shard {
 		return nil
 	}
-	known, header := c.query.cursors[shard], &cursor.Tip.Header
-	isTooOld := header.Time < c.ownOrder.IssuedAt && !slices.Contains(c.ownOrder.StalledShards, shard)
-	if isTooOld || (known != nil && !isEarlier(&known.Tip, &cursor.Tip)) {
+	if known := c.query.cursors[shard]; known != nil && !isEarlier(&known.Tip, &cursor.Tip) {
 		return nil
 	}
 	isVerified, err := c.verifyCursor(shard, cursor, nil)

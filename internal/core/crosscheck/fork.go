@@ -129,31 +129,24 @@ func (c *Checker) handleEvidence(source peer.ID, evidence *Evidence) error {
 	return err
 }
 
-// findResolvingOrder returns the newest order of this shard that was written after a block of evidence, or nil.
+// findResolvingOrder returns the newest order of this shard whose view is above a certificate of evidence, or nil.
 func (c *Checker) findResolvingOrder(evidence *Evidence) *orderRecord {
-	first, second := &evidence.First.Certified.Header, &evidence.Second.Certified.Header
+	lowerView, _ := evidence.getViews()
 	return c.findNewestOwnOrder(func(record *orderRecord) bool {
-		return record.Epoch <= first.Epoch && min(first.Time, second.Time) < record.IssuedAt && !c.tickedAt.Before(record.IssuedAt.Time())
+		return record.Epoch <= evidence.First.Certified.Header.Epoch && lowerView < record.view
 	})
 }
 
 // isResolved reports whether the union has decided the fork of evidence by a restart order, and not against this node's tip. A node
-// without the order, or one whose blocks are not older than the order, recognizes the ceremony by the views.
+// without the order recognizes the ceremony by the views.
 func (c *Checker) isResolved(evidence *Evidence) bool {
-	tip, first, second := c.config.Chain.Tip(), &evidence.First.Certified, &evidence.Second.Certified
+	tip, first, second := c.config.Chain.Tip(), &evidence.First.Certified.Header, &evidence.Second.Certified.Header
+	lowerView, higherView := evidence.getViews()
 	if record := c.findResolvingOrder(evidence); record != nil {
-		isTipAbandoned := tip != nil && (tip.Header == first.Header || tip.Header == second.Header) &&
-			tip.Header.Time < record.IssuedAt && max(first.Header.Time, second.Header.Time) >= record.IssuedAt
-		if !isTipAbandoned {
-			return true
-		}
+		isTipCompared := tip != nil && (tip.Header == *first || tip.Header == *second)
+		return !isTipCompared || tip.Certificate.Vote.View >= record.view || higherView < record.view
 	}
-	if tip == nil || tip.Header.Epoch != first.Header.Epoch {
-		return false
-	}
-	lowerView, tipView := min(first.Certificate.Vote.View, second.Certificate.Vote.View), tip.Certificate.Vote.View
-	return ceremony.IsRestartBetween(lowerView, tipView) ||
-		c.findNewestOwnOrder(func(record *orderRecord) bool { return lowerView < record.view && record.view <= tipView }) != nil
+	return tip != nil && tip.Header.Epoch == first.Epoch && ceremony.IsRestartBetween(lowerView, tip.Certificate.Vote.View)
 }
 
 // haltNode takes verified evidence from source, and halts unless the fork is resolved.

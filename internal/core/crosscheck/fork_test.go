@@ -11,19 +11,30 @@ import (
 	"github.com/nalora/nalora/internal/core/chain/chaintest"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/ceremony"
+	"github.com/nalora/nalora/protocol/codec"
 )
 
-// buildOrderAt returns an approved order for the block at height, which was written just before the next block.
-func (f *fixture) buildOrderAt(height uint64) *ceremony.Order {
+// buildOrderAt returns an approved order for the block at height, after each of changes.
+func (f *fixture) buildOrderAt(height uint64, changes ...func(*ceremony.Order)) *ceremony.Order {
 	block := f.Reference.CertifyHeight(height)
 	order := &ceremony.Order{Content: ceremony.Content{
-		Network: block.Header.Network, IssuedAt: f.Reference.CertifyHeight(height + 1).Header.Time,
+		Network: block.Header.Network, Counter: ceremony.MinCounter,
 		BlockView: block.Certificate.Vote.View, BlockHash: block.Certificate.Vote.HeaderHash,
 	}}
+	for _, change := range changes {
+		change(order)
+	}
 	for _, key := range f.GetCommitted().Registry.Union.Keys {
 		order.Approve(f.Reference.Network.FindKey(key))
 	}
 	return order
+}
+
+// executeOrder commits a block with the notice of order.
+func (f *fixture) executeOrder(order *ceremony.Order) {
+	notices := []protocol.Notice{{RestartOrder: codec.Encode(order)}}
+	f.Reference.AppendBlockAt(f.Reference.State.Head().Header.Time+1, protocol.Body{Notices: notices})
+	f.AdvanceToTip()
 }
 
 func (f *fixture) buildEvidenceAt(height uint64) *Evidence {
@@ -35,23 +46,21 @@ func (f *fixture) buildEvidenceAt(height uint64) *Evidence {
 
 func TestOrderHidesAnEarlierForkOnlyUntilTheShardHasBypassedIt(t *testing.T) {
 	f := newFixture(t, 1)
-	f.Now = f.Reference.CertifyTip().Header.Time.Time()
 	report := &message{evidence: f.buildEvidenceAt(2), order: f.buildOrderAt(3)}
 	for _, height := range []uint64{3, 3, 4} {
 		f.AdvanceTo(height)
-		f.checker.Tick(f.Now)
-		f.RunJobs()
 		require.NoError(t, f.receiveMessage(gatewayID, report))
-		require.Equal(t, height == 4, f.checker.IsHalted())
+		require.False(t, f.checker.IsHalted())
 	}
+	f.executeOrder(report.order)
+	require.NoError(t, f.receiveMessage(gatewayID, report))
+	require.True(t, f.checker.IsHalted())
 }
 
 func TestHaltedNodeSendsItsEvidenceWithTheOrder(t *testing.T) {
 	halted, receiver := newFixture(t, 1), newFixture(t, 1)
-	halted.Now = halted.Reference.CertifyTip().Header.Time.Time()
 	require.NoError(t, halted.receiveMessage(gatewayID, &message{evidence: halted.buildEvidenceAt(2)}))
 	require.NoError(t, halted.receiveMessage(gatewayID, &message{order: halted.buildOrderAt(3)}))
-	halted.checker.tickedAt = halted.Now
 	halted.checker.publishEvidence()
 	report := halted.sentMessages[gatewayID]
 	require.NotNil(t, report.evidence)

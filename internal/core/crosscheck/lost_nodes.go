@@ -17,8 +17,7 @@ type lostNodeChecks struct {
 
 // hasPassedOrder reports whether record is of this shard, and this node can no longer adopt the blocks that it reverts.
 func (c *Checker) hasPassedOrder(record *orderRecord) bool {
-	return record.Shard == c.shard && !record.isRevoked() &&
-		(c.config.Chain.GetCommitted().Header.Time >= record.IssuedAt || c.refusesSkippedViews(record))
+	return record.Shard == c.shard && !record.isRevoked() && (c.hasExecuted(record) || c.refusesSkippedViews(record))
 }
 
 // refusesSkippedViews reports whether this validator is in the epoch of record, and has signed it or holds its notarization.
@@ -30,7 +29,7 @@ func (c *Checker) refusesSkippedViews(record *orderRecord) bool {
 // isOfAbandonedEpoch reports whether shown, which may be nil, is of this shard and follows an epoch change that an order has reverted.
 func (c *Checker) isOfAbandonedEpoch(shown *protocol.CertifiedHeader) bool {
 	return shown != nil && slices.ContainsFunc(c.orders, func(record *orderRecord) bool {
-		return record.isOutlivedBy(shown) && shown.Header.Time < record.IssuedAt && c.hasPassedOrder(record)
+		return record.isOutlivedBy(shown) && c.hasPassedOrder(record)
 	})
 }
 
@@ -60,7 +59,7 @@ func (c *Checker) MayHoldAbandonedEpoch(now time.Time, id peer.ID) bool {
 func (c *Checker) recordRejoin(from peer.ID, shown *protocol.CertifiedHeader) {
 	for _, record := range c.orders {
 		if shown != nil && c.awaitsRejoin(record, from) &&
-			(shown.Header.Time >= record.IssuedAt || shown.Header == c.config.Chain.GetCommitted().Header) {
+			(shown.Certificate.Vote.View >= record.view || shown.Header == c.config.Chain.GetCommitted().Header) {
 			record.rejoinedNodes = append(record.rejoinedNodes, from)
 		}
 	}

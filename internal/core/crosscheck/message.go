@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	tagMessage    = codec.Tag{Domain: "WM", Version: 2}
+	tagMessage    = codec.Tag{Domain: "WM", Version: 3}
 	tagEvidence   = codec.Tag{Domain: "WF", Version: 1}
 	tagRevocation = codec.Tag{Domain: "WR", Version: 1}
 	messagePrefix = encodeTag(tagMessage)
@@ -42,6 +42,8 @@ type message struct {
 	// order is passed on within a shard, and with evidence it resolves that fork. Another shard records it, unless isRevocationRequest.
 	order               *ceremony.Order
 	isRevocationRequest bool
+	// requesterOrder is, in a response from another shard, the newest order of the requester's shard, whose next one must exceed it.
+	requesterOrder *ceremony.Order
 	// affectedShard is the subject of a revocation, within one shard.
 	affectedShard protocol.ShardID
 	// recordedOrderHash confirms that the order of the request is durable, and revokedOrderHash that it abandons none of the
@@ -76,6 +78,7 @@ func (m *message) Code(c *codec.Codec) {
 	codec.Optional(c, &m.surveyEntries, (*surveyEntries).code)
 	codec.Optional(c, &m.order, (*ceremony.Order).Code)
 	c.Bool(&m.isRevocationRequest)
+	codec.Optional(c, &m.requesterOrder, (*ceremony.Order).Code)
 	m.affectedShard.Code(c)
 	codec.Optional(c, &m.recordedOrderHash, (*protocol.Hash).Code)
 	codec.List(c, &m.stalledPositions, protocol.MaxShards, (*viewPosition).code)
@@ -139,6 +142,12 @@ func (e *Evidence) getFirstBlock() (height uint64, hash protocol.Hash) {
 	}
 	first := getProvedHeader(&e.First)
 	return first.Height, protocol.HashValue(first)
+}
+
+// getViews returns those of the two certificates in ascending order.
+func (e *Evidence) getViews() (lower, higher uint64) {
+	first, second := e.First.Certified.Certificate.Vote.View, e.Second.Certified.Certificate.Vote.View
+	return min(first, second), max(first, second)
 }
 
 var errNoFork = errors.New("the headers of the evidence do not conflict")

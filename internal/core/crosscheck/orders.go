@@ -3,11 +3,12 @@ package crosscheck
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/nalora/nalora/internal/core/consensus"
+	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
@@ -28,10 +29,11 @@ type orderRecord struct {
 	hash    protocol.Hash // Of the content.
 	view    uint64
 	isSaved bool
-	// isRevocationSaved means that OrdersFileName states the revocation of an order that names this shard as stalled.
+	// isRevocationSaved means that OrdersFileName states the revocation.
 	isRevocationSaved bool
-	// isDecided means that revokeBypassedOrders has, or is reading, the outcome of an order of this shard.
-	isDecided bool
+	// liveInbox is the committed inbox from the order's shard, if this validator had recovered when it recorded the order. That shard
+	// compares it with its outbox before it uses the order.
+	liveInbox *protocol.Tree
 	// revocations has an entry for each of listAffectedShards.
 	revocations map[protocol.ShardID]*revocation
 	lostNodeChecks
@@ -40,7 +42,7 @@ type orderRecord struct {
 
 func newOrderRecord(order *ceremony.Order) *orderRecord {
 	record := &orderRecord{
-		Order: order, hash: protocol.HashValue(&order.Content), view: consensus.GetRestartView(order.IssuedAt),
+		Order: order, hash: protocol.HashValue(&order.Content), view: order.Counter.GetView(),
 		revocations: map[protocol.ShardID]*revocation{}, lostNodeChecks: lostNodeChecks{requestedAt: map[peer.ID]time.Time{}},
 	}
 	for _, shard := range record.listAffectedShards() {
@@ -72,19 +74,11 @@ func (c *Checker) findNewestOwnOrder(predicate func(*orderRecord) bool) *orderRe
 }
 
 func (c *Checker) isOwnNetwork(order *ceremony.Order) bool {
-	return order.Network == c.network && int(order.Shard) < len(c.credited) &&
+	return order.Network == c.network && int(order.Shard) < len(c.credited) && order.Counter.Validate() == nil &&
 		!slices.ContainsFunc(order.StalledShards, func(shard protocol.ShardID) bool { return int(shard) >= len(c.credited) })
 }
 
-// isFutureOrder reports whether order is ahead of both now and the block time. It would outrank every correct order until its time.
-// A node that it names as lost records it all the same, because that node's clock may be as old as its snapshot.
-func (c *Checker) isFutureOrder(now time.Time, order *ceremony.Order) bool {
-	return order.IssuedAt > max(protocol.NewTimestamp(now), c.config.Chain.GetCommitted().Header.Time).Add(protocol.MaxClockDrift) &&
-		!slices.Contains(order.LostNodes, c.config.Self)
-}
-
-// recordOrder returns the record of order. It returns nil if order is nil, too old to keep, ahead of the clock, or not approved by
-// this shard's union.
+// recordOrder returns the record of order. It returns nil if order is nil, too old to keep, or not approved by this shard's union.
 func (c *Checker) recordOrder(now time.Time, order *ceremony.Order) *orderRecord {
 	if order == nil || !c.isOwnNetwork(order) {
 		return nil
@@ -92,8 +86,6 @@ func (c *Checker) recordOrder(now time.Time, order *ceremony.Order) *orderRecord
 	record := newOrderRecord(order)
 	if known := c.findOrder(record.hash); known != nil {
 		return known
-	} else if c.isFutureOrder(now, order) {
-		return nil
 	}
 	ofShard := slices.DeleteFunc(slices.Clone(c.orders), func(known *orderRecord) bool { return known.Shard != order.Shard })
 	isFull := len(ofShard) >= maxOrdersPerShard
@@ -104,7 +96,10 @@ func (c *Checker) recordOrder(now time.Time, order *ceremony.Order) *orderRecord
 	c.orders = append(c.orders, record)
 	slices.SortStableFunc(c.orders, func(first, second *orderRecord) int { return cmp.Compare(first.view, second.view) })
 	c.config.Logger.Info("recording a restart order", "shard", order.Shard, "epoch", order.Epoch, "view", record.view)
-	c.revokeCreditedOrders()
+	if c.config.IsRecovered != nil && c.config.IsRecovered() {
+		record.liveInbox = new(c.config.Chain.GetCommitted().Channels[order.Shard].Inbox)
+	}
+	c.revokeBypassedOrders()
 	c.requestRestartProof()
 	for _, shard := range record.listAffectedShards() {
 		c.discardSlices(now, shard, order)
@@ -131,21 +126,19 @@ func (c *Checker) maintainOrders(now time.Time) {
 	}
 	c.saveOrders()
 	c.requestRevocations()
-	c.revokeBypassedOrders()
 	c.requestRestartProof()
 }
 
-// CheckOwnOrder returns why the order of RequireCursors is not durable, or conflicts with an earlier one. It requires that
-// the epoch of that order has not ended.
-func (c *Checker) CheckOwnOrder() error {
-	own := c.findOrder(c.ownOrder.hash)
-	if own == nil || !own.isSaved {
+// CheckOwnOrder returns why the order of RequireCursors is not durable, or cannot be used after head, the state of its block. It
+// requires that the epoch of that order has not ended.
+func (c *Checker) CheckOwnOrder(head *ledger.Version) error {
+	switch own := c.findOrder(c.ownOrder.hash); {
+	case c.isSuperseded(c.ownOrder, head):
+		return fmt.Errorf("its counter %d does not exceed that of another order, so a new order is needed", c.ownOrder.Counter)
+	case c.ownOrder.isExecutedBy(head) || (own != nil && own.isRevoked()):
+		return errors.New("the shard has continued since it was written, so a new order is needed")
+	case own == nil || !own.isSaved:
 		return fmt.Errorf("it is not yet stored in %s", c.getOrdersPath())
-	}
-	for _, other := range c.orders {
-		if other.Shard == own.Shard && other.view == own.view && (other.BlockView != own.BlockView || other.BlockHash != own.BlockHash) {
-			return fmt.Errorf("an order of the same millisecond names block %s, so a new order is needed", other.BlockHash)
-		}
 	}
 	return nil
 }
@@ -166,7 +159,9 @@ func (c *Checker) loadOrders() error {
 	for index := 0; err == nil && index < len(records); index++ {
 		if hash, isRevocation := bytes.CutPrefix(records[index], encodeTag(tagRevocation)); isRevocation {
 			for _, record := range c.orders {
-				record.isRevocationSaved = record.isRevocationSaved || bytes.Equal(record.hash[:], hash)
+				if bytes.Equal(record.hash[:], hash) {
+					record.isRevocationSaved, record.revocations[record.Shard].isProved = true, true
+				}
 			}
 			continue
 		}
@@ -184,9 +179,7 @@ func (c *Checker) loadOrders() error {
 
 // saveOrders starts a write unless one is running or every record is durable.
 func (c *Checker) saveOrders() {
-	revoked := slices.DeleteFunc(slices.Clone(c.orders), func(record *orderRecord) bool {
-		return !record.isRevocationSaved && (!record.isRevoked() || !slices.Contains(record.StalledShards, c.shard))
-	})
+	revoked := slices.DeleteFunc(slices.Clone(c.orders), func(record *orderRecord) bool { return !record.isRevoked() })
 	if c.isSavingOrders || (!slices.ContainsFunc(c.orders, func(record *orderRecord) bool { return !record.isSaved }) &&
 		!slices.ContainsFunc(revoked, func(record *orderRecord) bool { return !record.isRevocationSaved })) {
 		return

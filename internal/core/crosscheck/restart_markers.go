@@ -14,8 +14,7 @@ import (
 func (c *Checker) findContinuedOrder(parentHash protocol.Hash) *orderRecord {
 	closingOrderView := c.FindClosingOrderView(c.config.Chain.Tip())
 	return c.findNewestOwnOrder(func(record *orderRecord) bool {
-		isAhead := record.IssuedAt.Time().Sub(c.tickedAt) > protocol.MaxClockDrift // The other members refuse to record such an order.
-		hasClosed := record.Epoch < c.getDocument().Epoch && ((closingOrderView == 0 && !isAhead) || record.view == closingOrderView)
+		hasClosed := record.Epoch < c.getDocument().Epoch && (closingOrderView == 0 || record.view == closingOrderView)
 		return record.BlockHash == parentHash && (hasClosed || c.hasPassedOrder(record))
 	})
 }

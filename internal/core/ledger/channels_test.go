@@ -8,7 +8,9 @@ import (
 
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
+	"github.com/nalora/nalora/internal/core/ledger/staking"
 	"github.com/nalora/nalora/protocol"
+	"github.com/nalora/nalora/protocol/ceremony"
 	"github.com/nalora/nalora/protocol/codec"
 	"github.com/nalora/nalora/protocol/codec/codectest"
 )
@@ -70,6 +72,39 @@ func TestRestartNoticeAppendsOneMarkerBeforeTheTransfers(t *testing.T) {
 	require.Equal(t, *notice.RestartOrderHash, receipts[0].TransactionID)
 	require.Zero(t, receipts[0].Amount)
 	requireSupply(t, source, destination)
+}
+
+func TestRestartOrderRaisesOnlyTheCounterOfItsShard(t *testing.T) {
+	chain, _ := newChains(t, ledgertest.Options{})
+	buildNotice := func(shard protocol.ShardID, counter ceremony.Counter, keys []protocol.PublicKey) protocol.Notice {
+		order := &ceremony.Order{Content: ceremony.Content{Network: chain.Network.ID, Shard: shard, Counter: counter}}
+		for _, key := range keys {
+			order.Approve(chain.Network.FindKey(key))
+		}
+		return protocol.Notice{RestartOrder: codec.Encode(order)}
+	}
+	const counter = 2 * ceremony.MinCounter
+	parent, keys := chain.State.Head(), chain.State.Head().Registry.Union.Keys
+	valid := buildNotice(1, counter, keys)
+	for expected, notices := range map[error][]protocol.Notice{
+		staking.ErrInvalidNotice: {
+			buildNotice(1, 2*counter, nil), buildNotice(protocol.MaxShards, counter, keys), {RestartOrder: []byte("no order")},
+			buildNotice(1, -counter, keys),
+		},
+		staking.ErrStaleNotice: {valid, buildNotice(1, counter/2, keys)},
+	} {
+		result := chain.AppendBlock(protocol.Body{Notices: append([]protocol.Notice{valid}, notices...)})
+		for _, err := range result.SkippedNotices[len(result.SkippedNotices)-len(notices):] {
+			require.ErrorIs(t, err, expected)
+		}
+		require.NoError(t, codec.Decode(codec.Encode(result.Block), new(protocol.Block)))
+	}
+	var registry protocol.Registry
+	require.NoError(t, codec.Decode(codec.Encode(chain.State.Head().Registry), &registry))
+	require.Equal(t, counter.GetView(), registry.GetExecutedOrder(1).View)
+	require.Zero(t, registry.GetExecutedOrder(0))
+	require.Zero(t, registry.RestartView)
+	require.Empty(t, parent.Registry.ExecutedOrders)
 }
 
 func TestOverlappingSlicesCreditEachEntryOnce(t *testing.T) {

@@ -23,7 +23,7 @@ func (a *application) checkChannel(now time.Time, head *ledger.Version, shard pr
 		if stalled, isUncovered := a.checker.FindUncoveredShard(shard); isUncovered {
 			return fmt.Errorf("shard %d has accepted a block of the stalled shard %d, which that shard has not shown", shard, stalled)
 		}
-		return fmt.Errorf("it waits for shard %d to prove its cursor in a block after the order, and to record the order", shard)
+		return fmt.Errorf("it waits for shard %d to record and execute the order, and to prove its cursor", shard)
 	}
 	return cmp.Or(a.checkRemoteRecord(head, shard, remote), a.requireOwnRecord(now, head, shard))
 }
@@ -85,14 +85,16 @@ func (r *Replica) checkOwnRecord(head *ledger.Version, shard protocol.ShardID) e
 
 // checkParent postpones a block on top of parent while a lost node may have brought back a credit that another shard's order has
 // reverted. This shard can regain a third of complete vote logs with that node, and then holds no ceremony.
-func (a *application) checkParent(now time.Time, parentHash protocol.Hash, parent *protocol.Header) error {
-	a.parentErr = nil
-	for _, shard := range a.checker.ListRestartedShards(parent.Time) {
-		if err := a.chain.MoveHead(parentHash); errors.Is(err, chain.ErrExecutionBehind) {
-			return consensus.ErrNotReady
-		} else if err != nil {
-			return err
-		}
+func (a *application) checkParent(now time.Time, parentHash protocol.Hash) error {
+	if a.parentErr = nil; !a.checker.IsNamedAsStalled() {
+		return nil
+	}
+	if err := a.chain.MoveHead(parentHash); errors.Is(err, chain.ErrExecutionBehind) {
+		return consensus.ErrNotReady
+	} else if err != nil {
+		return err
+	}
+	for _, shard := range a.checker.ListRestartedShards(a.chain.State().Head()) {
 		a.parentErr = cmp.Or(a.parentErr, a.requireOwnRecord(now, a.chain.State().Head(), shard))
 	}
 	if a.parentErr != nil {

@@ -30,8 +30,8 @@ func (m *noticeMessage) Code(c *codec.Codec) {
 
 // noticeKey lets the pool hold one notice of each kind per sender, which bounds it.
 type noticeKey struct {
-	sender     peer.ID
-	isEvidence bool
+	sender                     peer.ID
+	isEvidence, isRestartOrder bool
 }
 
 type pooledNotice struct {
@@ -55,7 +55,7 @@ func (p *noticePool) contains(key noticeKey) bool {
 }
 
 func (p *noticePool) add(sender peer.ID, notice protocol.Notice) error {
-	key := noticeKey{sender: sender, isEvidence: notice.Evidence != nil}
+	key := noticeKey{sender: sender, isEvidence: notice.Evidence != nil, isRestartOrder: len(notice.RestartOrder) > 0}
 	if p.contains(key) {
 		return nil
 	}

@@ -21,8 +21,8 @@ func (r *Replica) prepareRestart() (*consensus.Restart, error) {
 	case order.Network != header.Network || order.Shard != header.Shard:
 		return nil, fmt.Errorf("the restart order is for shard %d of network %s, expected shard %d of network %s",
 			order.Shard, order.Network, header.Shard, header.Network)
-	case order.IssuedAt <= 0 || order.IssuedAt > consensus.MaxRestartTime:
-		return nil, fmt.Errorf("issued_at_us of the restart order is %d, expected 1 to %d", order.IssuedAt, int64(consensus.MaxRestartTime))
+	case order.Counter.Validate() != nil:
+		return nil, order.Counter.Validate()
 	}
 	for _, shard := range order.StalledShards {
 		if err := shard.Validate(len(r.chain.GetCommitted().Channels)); err != nil {
@@ -30,7 +30,7 @@ func (r *Replica) prepareRestart() (*consensus.Restart, error) {
 		}
 	}
 	r.checker.RequireCursors(order)
-	view := consensus.GetRestartView(order.IssuedAt)
+	view := order.Counter.GetView()
 	return &consensus.Restart{Epoch: order.Epoch, View: view, BlockView: order.BlockView, BlockHash: order.BlockHash}, nil
 }
 
@@ -42,6 +42,15 @@ func (r *Replica) restoreNotarization(now time.Time) {
 	stored := r.chain.GetNotarizationAbove(status.Epoch, status.NotarizedView)
 	if stored != nil && r.application.LoadHeader(now, stored.Vote.HeaderHash, r.self) != nil {
 		r.engine.AddStoredNotarization(now, stored)
+	}
+}
+
+// submitRestartOrder passes the leader an order that no block has executed, as a notice whose omission ends its term.
+func (r *Replica) submitRestartOrder(engine *consensus.Status) {
+	if engine.IsMember && engine.Phase >= consensus.PhaseActive && !r.notices.contains(noticeKey{sender: r.self, isRestartOrder: true}) {
+		if notice, isFound := r.checker.FindUnexecutedOrder(); isFound {
+			r.notices.addOwn(notice)
+		}
 	}
 }
 
@@ -75,10 +84,6 @@ func (a *application) CheckRestart(now time.Time) error {
 	if err := order.VerifyApprovals(&a.chain.GetCommitted().Registry.Union); err != nil {
 		return fmt.Errorf("the union has not approved it: %w", err)
 	}
-	if lead := order.IssuedAt.Time().Sub(now); lead > 0 {
-		return fmt.Errorf("the order's time is %s ahead of this validator's clock; correct the clocks, and write a new order",
-			lead.Round(time.Millisecond))
-	}
 	if a.fetcher.mirrored.hasCertificates() {
 		return errors.New("a certified block is missing: the signer directory holds a certificate above this validator's blocks")
 	}
@@ -93,16 +98,12 @@ func (a *application) CheckRestart(now time.Time) error {
 	if expected != order.BlockHash {
 		return fmt.Errorf("the order names block %s, but restart_block of this validator is %s", order.BlockHash, expected)
 	}
-	if err := cmp.Or(a.checker.CheckOwnOrder(), order.CheckSurvey(a.surveyHolders(now))); err != nil {
-		return err
-	}
 	if err := a.chain.MoveHead(order.BlockHash); err != nil {
 		return err
 	}
 	head := a.chain.State().Head()
-	if blockTime := head.Header.Time; order.IssuedAt < blockTime && blockTime.Time().Before(now) {
-		return fmt.Errorf("the order's time is %s before that of its block; correct the clocks, and write a new order",
-			blockTime.Time().Sub(order.IssuedAt.Time()).Round(time.Millisecond))
+	if err := cmp.Or(a.checker.CheckOwnOrder(head), order.CheckSurvey(a.surveyHolders(now))); err != nil {
+		return err
 	}
 	var firstErr error
 	for index := range head.Channels { // The requests to all shards run at once.

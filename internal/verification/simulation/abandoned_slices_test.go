@@ -174,7 +174,7 @@ func TestCeremonyWaitsForTheAbsentNodesOfAStalledShard(t *testing.T) {
 	order.Approve(s.unionKey)
 	s.restartWithOrder(order, s.validators...)
 	s.requireNoVotes(t, 5*time.Second)
-	order.LostNodes = append(order.LostNodes, other.gateways[0].id)
+	order.LostNodes, order.Counter = append(order.LostNodes, other.gateways[0].id), s.validators[0].proposeRestart().Counter
 	order.Approve(s.unionKey)
 	s.restartWithOrder(order, s.validators...)
 	s.RunFor(5 * time.Second)

@@ -63,12 +63,11 @@ func TestValidatorsRefuseAnOrder(t *testing.T) {
 			order.BlockView, order.BlockHash = order.BlockView-1, s.getFinalizedVersion().Header.ParentHash
 			order.Approve(s.unionKey)
 		},
-		"waits for shard 1 to prove its cursor": func(s *shard, order *ceremony.Order) {
+		"waits for shard 1 to record and execute the order": func(s *shard, order *ceremony.Order) {
 			s.RunFor(time.Millisecond)
 			for _, h := range s.shards[1].validators[:2] { // The others respond, with blocks from before the order.
 				h.killProcess()
 			}
-			order.IssuedAt = order.IssuedAt.Add(time.Second)
 			order.Approve(s.unionKey)
 		},
 	} {
@@ -312,7 +311,7 @@ func TestCeremonyNeedsResponsesFromAQuorumOfAStalledShard(t *testing.T) {
 	order.Approve(s.unionKey)
 	s.restartWithOrder(order, s.validators...)
 	s.requireNoVotes(t, 5*time.Second)
-	assert.Contains(t, s.validators[0].describeConditions(), "waits for shard 1 to prove its cursor")
+	assert.Contains(t, s.validators[0].describeConditions(), "waits for shard 1 to record and execute the order")
 }
 
 func TestCeremonyWaitsForAnAbsentNodeUnlessTheOrderNamesIt(t *testing.T) {
@@ -328,7 +327,7 @@ func TestCeremonyWaitsForAnAbsentNodeUnlessTheOrderNamesIt(t *testing.T) {
 			s.restartWithOrder(order, s.validators[:3]...)
 			s.requireNoVotes(t, 4*time.Second)
 			require.Contains(t, s.validators[0].describeConditions(), fmt.Sprintf("waits for the nodes [%s]", absent.id))
-			order.LostNodes = []protocol.PublicKey{absent.id}
+			order.LostNodes, order.Counter = []protocol.PublicKey{absent.id}, s.validators[0].proposeRestart().Counter
 			order.Approve(s.unionKey)
 			s.restartWithOrder(order, s.validators[:3]...)
 			s.RunFor(5 * time.Second)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nalora/nalora/internal/core/consensus"
 	"github.com/nalora/nalora/internal/core/ledger"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/ceremony"
@@ -66,7 +65,7 @@ func (p *process) recordCommit(_ time.Time, results []*ledger.Result, certified 
 	}
 	if vote := &certified.Certificate.Vote; b.certifiedOrders[s.id] == nil {
 		for _, order := range b.orders[s.id] {
-			if order.Epoch == vote.Epoch && vote.View > consensus.GetRestartView(order.IssuedAt) {
+			if order.Epoch == vote.Epoch && vote.View > order.Counter.GetView() {
 				b.certifiedOrders[s.id] = order
 			}
 		}

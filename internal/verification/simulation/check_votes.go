@@ -103,7 +103,7 @@ func (p *process) checkMessage(message *consensus.Message) {
 func (h *host) isRestartVote(vote *protocol.Vote) bool {
 	order := h.restartOrder
 	return order != nil && *vote == protocol.Vote{
-		Network: order.Network, Shard: order.Shard, Epoch: order.Epoch, View: consensus.GetRestartView(order.IssuedAt),
+		Network: order.Network, Shard: order.Shard, Epoch: order.Epoch, View: order.Counter.GetView(),
 		Kind: protocol.VoteNotarize, ParentView: order.BlockView, HeaderHash: order.BlockHash,
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/nalora/nalora/internal/core/consensus"
 	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/protocol/ceremony"
 )
@@ -53,7 +52,7 @@ func TestVoteLogOfTheEpochAfterAnOrdersClosingBlockDoesNotStopTheShard(t *testin
 	s.RunFor(3 * time.Second)
 	s.returnSignerOfAbandonedEpoch(t, lost, reconnectNode)
 	s.requireProgress(t, s.validators...)
-	assert.Greater(t, s.validators[0].getView(), consensus.GetRestartView(order.IssuedAt))
+	assert.Greater(t, s.validators[0].getView(), order.Counter.GetView())
 }
 
 // The gateway shows the finalization from before the rollback once the order is certified.
@@ -66,7 +65,7 @@ func TestEarlierFinalizationOfAnOrdersClosingBlockIsRefused(t *testing.T) {
 	s.RunFor(500 * time.Millisecond)
 	s.reconnectBeforeFirstBlock(t, order, reconnectNode)
 	s.requireProgress(t, s.validators...)
-	assert.Greater(t, s.validators[0].getView(), consensus.GetRestartView(order.IssuedAt))
+	assert.Greater(t, s.validators[0].getView(), order.Counter.GetView())
 	assert.Equal(t, []health.Code{health.CodeFork}, lost.listConditionCodes())
 }
 
@@ -95,7 +94,7 @@ func TestSecondOrderNamesTheClosingBlockAfterAnUnusedOne(t *testing.T) {
 	require.Less(t, unused.BlockView, order.BlockView)
 	s.requireProgress(t, slices.Concat(s.validators, s.shards[1].validators)...)
 	assert.NotContains(t, s.gateways[0].listConditionCodes(), health.CodeFork)
-	assert.Greater(t, s.validators[0].getView(), consensus.GetRestartView(order.IssuedAt))
+	assert.Greater(t, s.validators[0].getView(), order.Counter.GetView())
 	assert.EqualValues(t, 1, s.shards[1].validators[0].getChannel(s.id).PeerEpoch)
 }
 

@@ -57,11 +57,3 @@ func TestKnownIssueCeremonyMissesUnknownNode(t *testing.T) {
 	s.RunFor(4 * time.Second)
 	assert.Nil(knownissue.ExpectFailure(t), s.violation)
 }
-
-// Less than a third of the stake has a credited header, and the shard has had no ceremony that would prove its inbox.
-func TestKnownIssueEmptiedShardWaitsForAnOrdersShard(t *testing.T) {
-	s := startQuietWorld(t, 18, 24*time.Hour)
-	s.emptyStalledShardOfAnOldOrder(t, false, 3)
-	s.RunFor(8 * time.Second)
-	assert.NotContains(knownissue.ExpectFailure(t), s.shards[1].validators[0].describeConditions(), "waits for shard 0")
-}

@@ -60,7 +60,7 @@ func TestFutureSliceOfAnAbandonedEpochIsNotCredited(t *testing.T) {
 			require.NoError(t, err)
 			require.NotEmpty(t, abandoned.Entries)
 			s.startCeremony()
-			require.Greater(t, abandoned.Source.Header.Time, s.validators[0].restartOrder.IssuedAt)
+			require.Greater(t, abandoned.Source.Header.Time, protocol.NewTimestamp(s.validators[0].getTime()))
 			s.network.addRule(6*time.Second, func(from, to *host) time.Duration { // The abandoned slice arrives before any of epoch 1.
 				if from.shard == s && to.shard != s && from.process != nil && from.process.replica.Chain().Tip().Header.Epoch > 0 {
 					return dropMessage

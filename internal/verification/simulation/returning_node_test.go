@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/chain"
-	"github.com/nalora/nalora/internal/core/consensus"
 	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/ceremony"
@@ -78,7 +77,7 @@ func TestNodeThatReturnsJustAfterTheCeremonysQuorumHaltsAlone(t *testing.T) {
 // reconnectBeforeFirstBlock calls reconnectNode once order is certified, and returns just before the first new block.
 func (s *shard) reconnectBeforeFirstBlock(t *testing.T, order *ceremony.Order, reconnectNode func()) {
 	t.Helper()
-	first, restartView := s.validators[0], consensus.GetRestartView(order.IssuedAt)
+	first, restartView := s.validators[0], order.Counter.GetView()
 	for step := 0; uint64(first.process.replica.GetStatus(first.getTime()).View) <= restartView; step++ {
 		require.Less(t, step, 5000)
 		s.RunFor(time.Millisecond)
@@ -107,7 +106,8 @@ func TestReturningNodeSpreadsNoAbandonedEpochChange(t *testing.T) {
 	}
 	s.RunFor(3 * time.Second)
 	for _, h := range witnesses {
-		assert.Greater(t, h.process.replica.Directory().GetEpochChange(s.id, order.Epoch).Closing.Header.Time, order.IssuedAt, h)
+		assert.Greater(t, h.process.replica.Directory().GetEpochChange(s.id, order.Epoch).Closing.Certificate.Vote.View,
+			order.Counter.GetView(), h)
 	}
 }
 
@@ -172,7 +172,7 @@ func TestNodeThatReturnsWithAnAbandonedEpochDoesNotStopTheShard(t *testing.T) {
 	}
 }
 
-func TestValidatorsRefuseASecondOrderOfTheSameMillisecond(t *testing.T) {
+func TestValidatorsRefuseASecondOrderWithTheSameCounter(t *testing.T) {
 	t.Parallel()
 	s, order := stallByRestoredFlag(t)
 	first := *order
@@ -182,7 +182,7 @@ func TestValidatorsRefuseASecondOrderOfTheSameMillisecond(t *testing.T) {
 		s.restartWithOrder(started, s.validators...)
 		s.requireNoVotes(t, 3*time.Second)
 	}
-	assert.Contains(t, s.validators[0].describeConditions(), "same millisecond")
+	assert.Contains(t, s.validators[0].describeConditions(), "does not exceed that of another order")
 }
 
 func TestGatewayFetchesNoAbandonedBlockBeforeTheFirstNewOne(t *testing.T) {
@@ -247,7 +247,7 @@ func TestNodeThatReturnsInAnotherEpochThanItsShardHalts(t *testing.T) {
 			lost := s.validators[3]
 			order, reconnectNode := s.abandonBlocksOf(lost, durations.abandoned)
 			require.True(t, s.RunUntil(certificationLimit, func() bool {
-				return s.validators[0].process.replica.Chain().Tip().Certificate.Vote.View > consensus.GetRestartView(order.IssuedAt)
+				return s.validators[0].process.replica.Chain().Tip().Certificate.Vote.View > order.Counter.GetView()
 			}))
 			s.RunFor(time.Second + durations.absence)
 			height := lost.getHeight()

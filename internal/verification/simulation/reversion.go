@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nalora/nalora/internal/core/consensus"
 	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/core/replica"
 	"github.com/nalora/nalora/internal/node/keys"
@@ -308,7 +307,7 @@ func (r *reversion) holdCeremony(s *shard, order *ceremony.Order, participants [
 	r.RunAfter(drawDuration(r.random, 100*time.Millisecond, 2*time.Second), func() { r.reachStep(stepConsent) })
 	if r.RunUntil(5*time.Second, func() bool {
 		p := participants[0].process
-		return p != nil && uint64(p.replica.GetStatus(p.host.getTime()).View) > consensus.GetRestartView(order.IssuedAt)
+		return p != nil && uint64(p.replica.GetStatus(p.host.getTime()).View) > order.Counter.GetView()
 	}) && r.returnStep == stepCertified && r.reconnectNode != nil {
 		r.reachStep(stepCertified)
 		r.RunAfter(2*time.Second, r.dropMessages(func(from, to *host) bool {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/core/health"
-	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/ceremony"
 )
 
@@ -164,7 +163,7 @@ func (s *shard) proposeRestart() *ceremony.Order {
 func (h *host) proposeRestart() *ceremony.Order {
 	s, status := h.shard, h.waitForReplica().GetStatus(h.getTime())
 	return &ceremony.Order{Content: ceremony.Content{
-		Network: s.networkID, Shard: s.id, Epoch: status.Epoch, IssuedAt: protocol.NewTimestamp(h.getTime()),
+		Network: s.networkID, Shard: s.id, Epoch: status.Epoch, Counter: status.RestartCounter.SelectNext(h.getTime()),
 		BlockView: uint64(status.NotarizedView), BlockHash: status.RestartBlock, LostNodes: status.AbsentNodes,
 	}}
 }

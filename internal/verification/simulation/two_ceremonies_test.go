@@ -125,7 +125,7 @@ func (s *shard) emptyStalledShardOfAnOldOrder(t *testing.T, hasOwnCeremony bool,
 }
 
 func TestStalledShardOfAnOldOrderResumesFromSnapshotsWithoutThatOrdersShard(t *testing.T) {
-	for name, emptiedCount := range map[string]int{"own ceremony": 4, "never stalled": 2} {
+	for name, emptiedCount := range map[string]int{"own ceremony": 4, "never stalled": 2, "never stalled, with a quorum emptied": 3} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := startQuietWorld(t, 18, 24*time.Hour)

@@ -18,6 +18,8 @@
 //
 // A third, in majority_test.go, covers members that sign a block which they have stored and not executed. Its search is exhaustive too.
 //
+// restart_counter_test.go searches all short sequences of rollbacks and restart orders between two whole shards.
+//
 // Validators are named A to F in traces. In a validatorSet, bit 0 is A. For a longer search, run
 //
 //	go test ./internal/core/consensus/recoverymodel -runs 1000000 -states 22000000 -timeout 1h

@@ -20,6 +20,8 @@ var (
 // ApplyNotice verifies and records notice. After an error nothing has changed.
 func (t *Transition) ApplyNotice(notice *protocol.Notice) error {
 	switch {
+	case len(notice.RestartOrder) > 0:
+		return t.applyRestartOrder(notice.RestartOrder)
 	case (notice.Ready == nil) == (notice.Evidence == nil):
 		return fmt.Errorf("%w: expected exactly one statement", ErrInvalidNotice)
 	case notice.Ready != nil:

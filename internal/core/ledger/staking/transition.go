@@ -62,14 +62,6 @@ func (t *Transition) modifyRegistry() *protocol.Registry {
 	return t.registry
 }
 
-// RecordRestart records a restart order with view, whose block has height.
-func (t *Transition) RecordRestart(view, height uint64) {
-	if view > t.registry.RestartView {
-		registry := t.modifyRegistry()
-		registry.RestartView, registry.RestartHeight = view, height
-	}
-}
-
 // modifyValidator returns the writable record of validator, which may be a record of the original registry.
 func (t *Transition) modifyValidator(validator *protocol.Validator) *protocol.Validator {
 	return t.modifyRegistry().FindValidator(validator.NodeKey)
