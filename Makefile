@@ -9,7 +9,7 @@ RELEASE_PLATFORMS ?= $(shell go env GOOS)/$(shell go env GOARCH)
 
 WITH_TOOLS = PATH="$(CURDIR)/.tools/bin:$$PATH"
 
-.PHONY: build docs web node tools check test test-sweeps test-model test-external known-issues race \
+.PHONY: build docs web web-bank-files node tools check test test-sweeps test-model test-external known-issues race \
 	race-build race-core race-packages race-networks mutations client-mutations fuzz lint format cross-compile release \
 	check-generated check-install check-upgrade check-rolling-upgrade check-promises clean
 
@@ -36,7 +36,7 @@ test-model:
 	go test -timeout 30m -run NoReachableState ./internal/core/consensus/recoverymodel -states 22000000
 
 # The tests that run a browser, Node.js or another program have the build tag `external`, and names that begin with TestExternal.
-test-external: web/node_modules
+test-external: web/node_modules web-bank-files
 	scripts/fetch-tools chromium curl promtool ssh-add ssh-agent ssh-keygen weed
 	$(WITH_TOOLS) promtool check config deploy/prometheus/prometheus.yml
 	$(WITH_TOOLS) promtool test rules deploy/prometheus/alerts_test.yml
@@ -63,6 +63,11 @@ web/node_modules: web/package-lock.json | node
 web: web/node_modules
 	scripts/fetch-tools xz
 	cd web && $(WITH_TOOLS) npm run build
+
+# Builds the npm package's second entry point, which is not committed.
+web-bank-files: web/node_modules
+	scripts/fetch-tools xz
+	cd web && $(WITH_TOOLS) npm run build-bank-files
 
 # The tests that run networks in real time have timeouts, which `make test` enforces. Instrumented nodes take four times the CPU time,
 # so here only a race, a panic or a hang fails those tests. The simulator runs each network in one goroutine, and is left out.
@@ -104,6 +109,7 @@ lint: web/node_modules
 	go vet -tags external ./...
 	go vet -tags version6 ./protocol ./internal/core/... ./internal/verification/simulation
 	GOOS=js GOARCH=wasm go vet ./web/wasm
+	go vet -tags nobankfiles ./mobile
 	$(GOLANGCI_LINT) run
 	cd benchmarks/cometbft && go vet ./... && $(GOLANGCI_LINT) run
 	cd api && $(BUF) lint
@@ -120,7 +126,7 @@ format:
 cross-compile:
 	@set -e; for platform in android/arm64 ios/arm64 linux/arm js/wasm; do \
 		echo "cross-compile $$platform"; \
-		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build ./protocol ./lightclient ./client ./mobile; \
+		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build ./protocol ./lightclient ./client ./bankfile ./mobile; \
 	done; for platform in windows/amd64 darwin/arm64; do \
 		echo "cross-compile $$platform"; \
 		CGO_ENABLED=0 GOOS=$${platform%/*} GOARCH=$${platform#*/} go build ./client ./examples/... ./cmd/nalora; \

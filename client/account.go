@@ -55,6 +55,9 @@ func (c *Client) OpenAccount(config AccountConfig) *Account {
 	}
 }
 
+// GetClient returns the client that has opened the account.
+func (a *Account) GetClient() *Client { return a.client }
+
 // GetAddress returns the account's address.
 func (a *Account) GetAddress() protocol.Address { return a.config.Address }
 

@@ -32,6 +32,11 @@ const (
 	RecipientStalled                          // It has an account, and a payment is credited only once its shard resumes.
 )
 
+// GetName returns "unchecked", "ready", "missing" or "stalled".
+func (s RecipientStatus) GetName() string {
+	return [...]string{"unchecked", "ready", "missing", "stalled"}[s]
+}
+
 // String returns a predicate for a sentence about the recipient.
 func (s RecipientStatus) String() string {
 	switch s {

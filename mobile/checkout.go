@@ -8,7 +8,7 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// PaymentRequest is a signed request. It has Link, Payee, Amount, Reference and ExpiresAtMs.
+// PaymentRequest is a signed request. It has Link, Payee, Amount, Reference, ExpiresAtMs and PaymentReference.
 type PaymentRequest appwallet.PaymentRequest
 
 // RefundTotals has Refunded, Refundable and Count.

@@ -148,6 +148,7 @@ func TestExternalPageAndPackageOnTheDevnet(t *testing.T) {
 		t.Run("intents", func(t *testing.T) { runScript(t, "intents.js", network.pageURL) })
 		t.Run("authorizations", func(t *testing.T) { runScript(t, "authorizations.js", network.pageURL) })
 		t.Run("checkout", func(t *testing.T) { runScript(t, "checkout.js", network.pageURL) })
+		t.Run("bank files", func(t *testing.T) { runScript(t, "bank_files.js", network.pageURL) })
 		t.Run("package", func(t *testing.T) { runScript(t, "package.js", network.pageURL, signTwice(t, network.pageURL)) })
 	})
 	t.Run("faults", func(t *testing.T) {

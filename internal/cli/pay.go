@@ -19,18 +19,8 @@ import (
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/sdk/iso20022"
 	"github.com/nalora/nalora/internal/sdk/payout"
+	"github.com/nalora/nalora/internal/sdk/payout/journalstore/diskstore"
 	"github.com/nalora/nalora/protocol"
-)
-
-const (
-	// signingClockMargin exceeds the time by which the clock of a signing host can be ahead of block time.
-	signingClockMargin = 10 * time.Second
-	// batchIdleTimeout exceeds the time between a batch's commitment and its first payment.
-	batchIdleTimeout = 10 * time.Second
-	// maxClockError is the offset that the client leaves uncorrected, plus the resolution of the dates that reveal it.
-	maxClockError    = 4 * time.Second
-	dayDuration      = 24 * time.Hour
-	maxDuplicateDays = 3660
 )
 
 type payOptions struct {
@@ -63,7 +53,7 @@ type payoutOutput struct {
 }
 
 func newPayCommand() *cobra.Command {
-	options := &payOptions{run: payout.Options{BatchIdleTimeout: batchIdleTimeout, MaxClockError: maxClockError}}
+	options := new(payOptions)
 	command := &cobra.Command{
 		Use:   "pay FILE",
 		Short: "Pay every row of a CSV, .xlsx or pain.001 file exactly once",
@@ -102,7 +92,7 @@ The exit code is 0 only if every row is settled, or with --withdraw if every unp
 	flags.BoolVar(&options.run.IsDryRun, "dry-run", false, "make every check and print the totals and fees, but pay nothing")
 	flags.BoolVar(&options.run.AllowDuplicates, "allow-duplicates", false,
 		"pay this batch's unpaid rows even if they resemble recent payments")
-	flags.IntVar(&options.duplicateDays, "duplicate-days", int(payout.DefaultDuplicateWindow/dayDuration),
+	flags.IntVar(&options.duplicateDays, "duplicate-days", payout.DefaultDuplicateDays,
 		"refuse rows that resemble payments of this many `days`; for a recurring payout, fewer than its interval")
 	flags.StringArrayVar(&options.run.IgnoredBatchIDs, "ignore-batch", nil,
 		"pay although the batch with this `ID` is unfinished, because no host is running it (repeatable)")
@@ -133,19 +123,12 @@ func (o *payOptions) payFile(command *cobra.Command, path string) (err error) {
 	if o.wallet.delegation != "" {
 		return client.ErrReadOnly
 	}
-	if o.duplicateDays < 1 || o.duplicateDays > maxDuplicateDays {
-		return fmt.Errorf("--duplicate-days is %d, expected 1 to %d", o.duplicateDays, maxDuplicateDays)
+	if err := o.run.Complete(o.duplicateDays); err != nil {
+		return err
 	}
-	for _, id := range o.run.IgnoredBatchIDs {
-		if err := payout.ValidateBatchID(id); err != nil {
-			return fmt.Errorf("--ignore-batch: %w", err)
-		}
-	}
-	o.run.SigningLifetime = client.DefaultValidity + signingClockMargin
 	o.run.OnWait = func() {
 		command.PrintErrf("Waiting %s, until the rows that the ignored batch may have signed have expired.\n", o.run.SigningLifetime)
 	}
-	o.run.DuplicateWindow = time.Duration(o.duplicateDays) * dayDuration
 	o.applyDefaults(command, path)
 	if err := o.checkOutputPath(path); err != nil {
 		return err
@@ -236,7 +219,7 @@ func (o *payOptions) runFile(command *cobra.Command, wallet *openedWallet, file 
 		return err
 	}
 	defer lock.Close()
-	journal, err := payout.OpenJournal(vfs.Default, directory, file, o.batchName)
+	journal, err := payout.OpenJournal(diskstore.New(vfs.Default, directory), file, o.batchName)
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package cli_test
 
 import (
 	"encoding/xml"
-	"fmt"
 	"os"
 	"testing"
 
@@ -13,12 +12,10 @@ func TestBankFilesPayAndReconcile(t *testing.T) {
 	t.Parallel()
 	user := newTerminal(t)
 	network := user.startDevnet("--shards=2", "--validators=1", "--gateways=1", "--fee=5", "--currency=EUR", "--currency-decimals=2")
-	user.writeFile("accounts.csv", fmt.Sprintf("iban,address\nDE89370400440532013000,%s\nGB82WEST12345698765432,%s\nsupplier-7,%s\n",
-		user.readAddress(network.Wallet), user.createWallet("first.key", "0"), user.createWallet("second.key", "1")))
-	message, err := os.ReadFile("../sdk/iso20022/testdata/pain.001.001.09.xml")
-	require.NoError(t, err)
-	user.writeFile("erp.xml", string(message))
-	user.writeFile("copy.xml", string(message))
+	user.writeFile("accounts.csv",
+		formatSampleAccounts(user.readAddress(network.Wallet), user.createWallet("first.key", "0"), user.createWallet("second.key", "1")))
+	user.writeFile("erp.xml", readSampleMessage(t))
+	user.writeFile("copy.xml", readSampleMessage(t))
 	readXML := func(name string, target any) {
 		data, err := os.ReadFile(user.joinPath(name))
 		require.NoError(t, err)

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
+	"github.com/nalora/nalora/bankfile"
 	"github.com/nalora/nalora/client/sshagent"
 	"github.com/nalora/nalora/internal/cli/wallet/proxy"
 	"github.com/nalora/nalora/internal/httpserver"
@@ -39,13 +40,13 @@ const (
 )
 
 type proxyOptions struct {
-	wallet                   walletFlags
-	listenAddress, tokenPath string
-	timeout                  time.Duration
-	readTokenPaths           []string
-	requestLogPath           string
-	webhook                  webhookFlags
-	certificate              httpserver.CertificateFiles
+	wallet                       walletFlags
+	listenAddress, tokenPath     string
+	timeout                      time.Duration
+	readTokenPaths               []string
+	requestLogPath, accountsPath string
+	webhook                      webhookFlags
+	certificate                  httpserver.CertificateFiles
 }
 
 func newProxyCommand() *cobra.Command {
@@ -69,6 +70,7 @@ Every request but /healthz carries "Authorization: Bearer TOKEN". Whoever has th
 	command.Flags().StringVar(&options.requestLogPath, "request-log", "", "append one JSON line per request to this `file`")
 	command.Flags().StringVar(&options.tokenPath, "token-file", "",
 		"the `file` with the bearer token, created if absent (default: ADDRESS.proxy-token beside the wallet file)")
+	addAccountsFlag(command, &options.accountsPath)
 	options.webhook.addFlags(command)
 	addDurationFlag(command, &options.timeout, "timeout", defaultWalletTimeout, "how long a request waits for the network")
 	return command
@@ -88,6 +90,10 @@ func (o *proxyOptions) runProxy(command *cobra.Command) error {
 		return err
 	}
 	config := proxy.Config{Client: wallet.client, Account: wallet.account, Timeout: o.timeout, Metrics: prometheus.NewRegistry()}
+	config.ReadAccounts = func() (bankfile.Accounts, error) { return readAccountTable(o.accountsPath) }
+	if _, err := config.ReadAccounts(); err != nil {
+		return err
+	}
 	if config.UpgradedAt, err = recordProxyUpgrade(wallet); err != nil {
 		return err
 	}

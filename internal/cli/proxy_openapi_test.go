@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/getkin/kin-openapi/openapi3"
@@ -25,6 +26,7 @@ func newValidatingDoer(t *testing.T, token string) *validatingDoer {
 	document, err := openapi3.NewLoader().LoadFromFile("wallet/proxy/openapi.yaml")
 	require.NoError(t, err)
 	document.Servers = nil
+	openapi3filter.RegisterBodyDecoder("application/xml", openapi3filter.FileBodyDecoder)
 	for _, schema := range document.Components.Schemas { // Clients must accept new fields, but the file must list all current ones.
 		schema.Value.WithoutAdditionalProperties()
 	}
@@ -145,6 +147,16 @@ func TestGeneratedClientPaysAndReadsStatement(t *testing.T) {
 	requireStatus(200)(generated.ReleaseAuthorizationWithResponse(ctx, holdID))
 	useAccount(proxy)
 	requireStatus(200)(generated.GetStatementWithResponse(ctx, &proxyclient.GetStatementParams{}))
+	requireStatus(200)(generated.CheckRecipientWithResponse(ctx, payee))
+	requireStatus(200)(generated.GetStatementWithResponse(ctx, &proxyclient.GetStatementParams{Format: new("camt.053")}))
+	message := strings.ReplaceAll(readSampleMessage(t), `"EUR"`, `"XXX"`)
+	message = strings.NewReplacer("1003.5", "1003", "1002.50", "1002", "12.50", "12").Replace(message)
+	user.writeFile("accounts.csv", formatSampleAccounts(*paid.JSON200.Sender, payee, payee))
+	useAccount(user.startProxy("--accounts=accounts.csv"))
+	for _, expected := range []int{202, 200} {
+		requireStatus(expected)(generated.PayMessageWithBodyWithResponse(ctx, &proxyclient.PayMessageParams{DryRun: new(expected == 202)},
+			"application/xml", strings.NewReader(message)))
+	}
 	doer.token = "wrong"
 	requireStatus(401)(generated.GetBalanceWithResponse(ctx))
 	require.Empty(t, doer.unusedOperations)

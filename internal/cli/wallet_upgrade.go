@@ -8,6 +8,7 @@ import (
 
 	"github.com/nalora/nalora/internal/cli/wallet/proxy"
 	"github.com/nalora/nalora/internal/sdk/payout"
+	"github.com/nalora/nalora/internal/sdk/payout/journalstore/diskstore"
 )
 
 // importProxyKeys moves the idempotency keys that version 1 kept in the state directory to the ledger.
@@ -27,7 +28,7 @@ func importPayoutRows(command *cobra.Command, wallet *openedWallet) (rowCount in
 		return 0, err
 	}
 	defer lock.Close()
-	return payout.ImportJournals(command.Context(), vfs.Default, directory, wallet.account, defaultWalletTimeout)
+	return payout.ImportJournals(command.Context(), diskstore.New(vfs.Default, directory), wallet.account, defaultWalletTimeout)
 }
 
 // upgradeOutput is the JSON result of wallet upgrade.

@@ -4,6 +4,7 @@ import type { Authorization, AuthorizationTerms, Wallet } from "../src/index.js"
 import type { AccountState } from "./account.js";
 import { copyText, findElement, findInput, handleSubmit, showMessage, showText } from "./dom.js";
 import { InputError, formatInput, normalizeAddress, parseAmount, parseReference } from "./input.js";
+import { SplitRows } from "./split.js";
 import { type AmountFormatter, describeFee, describeRejection, formatError, formatTime, shortenAddress } from "./text.js";
 
 /** The second tap of a double tap must not confirm what nobody has read. */
@@ -25,11 +26,13 @@ export class AuthorizationPanel {
   readonly #wallet: Wallet;
   readonly #account: AccountState;
   readonly #storageKey: string;
+  readonly #split: SplitRows;
   /** The account's entry count at the last read of the list. Every change of the list is an entry. */
   #listedEntryCount?: number;
 
   constructor(wallet: Wallet, account: AccountState, networkId: string) {
     [this.#wallet, this.#account, this.#storageKey] = [wallet, account, `nalora/${networkId}/authorization/v1/${wallet.address}`];
+    this.#split = new SplitRows(wallet);
     showText("own-key", wallet.publicKey);
     findElement("copy-key").onclick = () => copyText(wallet.publicKey, findElement("collect-status"), "The key is copied.");
     findElement("holds-tab").addEventListener("click", () => this.render());
@@ -43,16 +46,16 @@ export class AuthorizationPanel {
     }
   }
 
-  #parseAmount(inputId: string): bigint {
+  #parseAmount(text: string): bigint {
     if (this.#account.verified === undefined) {
       throw new InputError("The balance and the fee are not verified yet.");
     }
-    return parseAmount(findInput(inputId).value, this.#account.verified.tariff.currency, navigator.language);
+    return parseAmount(text, this.#account.verified.tariff.currency, navigator.language);
   }
 
   async #reviewTerms(): Promise<void> {
     const { formatAmount } = this.#account;
-    const [amount, captureKey, isHold] = [this.#parseAmount("authorize-amount"), normalizeAddress(findInput("authorize-key").value), findInput("authorize-hold").checked];
+    const [amount, captureKey, isHold] = [this.#parseAmount(findInput("authorize-amount").value), normalizeAddress(findInput("authorize-key").value), findInput("authorize-hold").checked];
     const reference = parseReference(findInput("authorize-reference").value);
     if (!/^[0-9a-f]{64}$/.test(captureKey)) {
       throw new InputError("The payee's key has 64 digits and letters. It is not an address.");
@@ -124,16 +127,23 @@ export class AuthorizationPanel {
     if (terms === undefined) {
       return;
     }
+    this.#split.clearRows();
     findInput("collect-amount").value = formatInput(remaining, this.#account.verified?.tariff.currency, navigator.language);
     findElement("collect-release").onclick = () => this.#releaseAuthorization(id, findElement("collect-status"));
     // The number is fixed here, so a repetition after an unknown result collects at most once.
     const collectAmount = async () => {
-      const legs = [{ amount: this.#parseAmount("collect-amount"), reference: terms.reference }];
+      const [ownText, { reference }] = [findInput("collect-amount").value.trim(), terms];
+      const otherLegs = await this.#split.readLegs((text) => this.#parseAmount(text), reference);
+      const legs = ownText === "" && otherLegs.length > 0 ? otherLegs : [{ amount: this.#parseAmount(ownText), reference }, ...otherLegs];
+      const total = legs.reduce((sum, { amount }) => sum + amount, 0n);
+      if (total > remaining) {
+        throw new InputError(`That adds up to ${formatAmount(total)}, and at most ${formatAmount(remaining)} can be collected.`);
+      }
       showText("collect-status", "Collecting…", "pending");
       const result = await this.#wallet.capture({ authorizationId: id, number: terms.nextNumber, legs, isFinal: terms.type === "hold" });
       if (result.status === "settled" || result.status === "debited") {
         findElement("collect-controls").hidden = true;
-        showText("collect-status", `Collected ${formatAmount(legs[0].amount)}, of which the fee takes ${formatAmount(result.fee)}.`, "verified");
+        showText("collect-status", `Collected ${formatAmount(total)}${legs.length > 1 ? ` for ${legs.length} recipients` : ""}, of which the fee takes ${formatAmount(result.fee)}.`, "verified");
       } else {
         showText("collect-status", result.isFinal ? "Not collected: it has closed." : `Not confirmed: ${result.reason}. It is safe to try again.`, "failed");
       }

@@ -54,22 +54,25 @@ export function startReceivePanel(network: PageNetwork, wallet: Wallet, account:
   };
   const renderLink = () => {
     const amount = tracker.request?.amount === undefined ? undefined : BigInt(tracker.request.amount);
-    const previousLink = link;
-    link = inputError ? "" : formatLink(location.origin + location.pathname, network.id, { recipient: address, amount, reference: tracker.request?.reference ?? "" });
+    const [previousLink, signed] = [link, tracker.request?.signed];
+    const hasExpired = signed !== undefined && account.verified !== undefined && account.estimateBlockTime() > signed.expiresAt;
+    link = inputError || hasExpired ? "" : signed?.link ?? formatLink(location.origin + location.pathname, network.id, { recipient: address, amount, reference: tracker.request?.reference ?? "" });
     findElement<HTMLButtonElement>("share").disabled = findElement<HTMLButtonElement>("copy-link").disabled = link === "";
     if (link === "") {
       findElement("qr-path").setAttribute("d", ""); // The code of an earlier amount must not be paid.
-      return showText("qr-caption", formatError(inputError), "failed");
+      return showText("qr-caption", hasExpired ? "The link has expired. Make a new request." : formatError(inputError), "failed");
     }
     if (link !== previousLink) {
       drawQrCode(link);
     }
-    showText("qr-caption", amount === undefined ? "Scan to pay this wallet" : `Scan to pay ${account.formatAmount(amount)}`);
+    showText("qr-caption", amount === undefined ? "Scan to pay this wallet" : `Scan to pay ${account.formatAmount(amount)}${
+      signed === undefined ? "" : ` until ${formatTime(new Date(signed.expiresAt))}. A second scan pays nothing.`}`);
   };
   const renderRequest = () => {
     renderLink();
     showMessage(findElement("received"), tracker.request === undefined ? { text: "" } : describeRequestState(tracker.request, account.formatAmount));
     findElement("new-request").hidden = tracker.request === undefined;
+    findElement("sign-request").hidden = tracker.request?.amount === undefined || tracker.request.signed !== undefined || tracker.request.credits.length > 0;
     renderOtherCredit();
     tracker.checkNewEntries().then((hasChanged) => hasChanged && renderRequest(), console.warn); // The next refresh tries again.
   };
@@ -92,6 +95,16 @@ export function startReceivePanel(network: PageNetwork, wallet: Wallet, account:
     }
     renderRequest();
   };
+  const signRequest = async () => {
+    const { request } = tracker;
+    if (request?.amount !== undefined) {
+      const { link, amount, expiresAt, paymentReference } = await wallet.createRequest({ amount: BigInt(request.amount), reference: parseReference(request.inputs.reference) });
+      if (tracker.request === request) { // The inputs have not changed meanwhile.
+        tracker.replaceRequest(request.inputs, amount, paymentReference, { link, expiresAt: expiresAt.getTime() });
+        renderRequest();
+      }
+    }
+  };
   const fillInputs = ({ amount, reference } = { amount: "", reference: "" }) => {
     findInput("request-amount").value = amount;
     findInput("request-reference").value = reference;
@@ -101,6 +114,7 @@ export function startReceivePanel(network: PageNetwork, wallet: Wallet, account:
   renderRequest();
   findElement("receive").oninput = applyInputs;
   findElement("receive-tab").addEventListener("click", () => inputError && applyInputs());
+  findElement("sign-request").onclick = () => signRequest().catch((error) => showText("receive-status", formatError(error), "failed"));
   findElement("new-request").onclick = () => {
     fillInputs();
     applyInputs();

@@ -14,6 +14,8 @@ export interface StoredRequest {
   amount?: string;
   /** Never empty: only a credit with this reference pays the request. */
   reference: string;
+  /** The `nalora:` link, if the payee has signed the request. */
+  signed?: { link: string; expiresAt: number };
   /** By the local clock. It also identifies the request. */
   createdAt: number;
   /** A lower bound of the block time at createdAt. */
@@ -52,13 +54,14 @@ export class RequestTracker {
   }
 
   /** A request without a reference gets a random one, because nothing else tells two payers of one amount apart. */
-  replaceRequest(inputs: StoredRequest["inputs"], amount: bigint | undefined, reference: string): void {
+  replaceRequest(inputs: StoredRequest["inputs"], amount: bigint | undefined, reference: string, signed?: StoredRequest["signed"]): void {
     const { verified, entries } = this.#account;
     this.#earlierBalance = verified;
     this.request = {
       inputs,
       amount: amount?.toString(),
       reference: reference || `request-${crypto.randomUUID().slice(0, 8)}`,
+      signed,
       createdAt: Date.now(),
       earliestBlockTime: verified === undefined ? 0 : this.#account.estimateBlockTime(),
       checkedSequence: Math.max(verified?.balance.entryCount ?? 0, entries[0]?.sequence ?? 0),

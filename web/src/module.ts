@@ -39,9 +39,11 @@ export type MethodName =
   | "release"
   | "exportProof"
   | "verifyProof"
+  | "payMessage"
+  | "exportStatement"
   | "close";
 
-export interface WalletHandle extends Record<MethodName, (request: string, notify: () => void) => Promise<any>> {
+export interface WalletHandle extends Record<MethodName, (request: string, notify: () => void, ...files: Uint8Array[]) => Promise<any>> {
   address: string;
   hashKey(key: string): string | undefined;
 }

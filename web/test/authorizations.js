@@ -34,7 +34,7 @@ void test("a hold is verified, split once and proved", async () => {
   await assert.rejects(courier.verifyProof(proof.slice(0, -8)), { code: "invalid_input" });
 });
 
-void test("the page gives a hold and a subscription, revokes that, collects a hold, and pays a signed link once", () => runInBrowser(async (page) => {
+void test("the page gives a hold and a subscription, revokes that, splits a hold, and pays and makes a signed link", () => runInBrowser(async (page) => {
   const shop = await openWallet(1);
   await openFundedPage(page, pageUrl);
   await page.click("#holds-tab");
@@ -61,8 +61,17 @@ void test("the page gives a hold and a subscription, revokes that, collects a ho
   await page.click("#collect-verify");
   await waitForText(page, "collect-status", "10.00 EUR is guaranteed to you");
   await page.fill("#collect-amount", "4");
-  await page.click("#collect");
-  await waitForText(page, "collect-status", "Collected 4.00 EUR");
+  const courier = await openWallet(1);
+  await page.click("#split-add");
+  await page.fill("#split-rows input >> nth=0", courier.address);
+  for (const [amount, expected] of [["7", "has never received money"], [undefined, "adds up to 11.00 EUR"], ["2", "has never received money"], [undefined, "Collected 6.00 EUR for 2 recipients"]]) {
+    if (amount !== undefined) {
+      await page.fill("#split-rows input >> nth=1", amount);
+    }
+    await page.click("#collect");
+    await waitForText(page, "collect-status", expected ?? "");
+  }
+  assert.equal((await courier.getBalance()).amount, 190n);
   assert.equal((await shop.getAuthorization(given.authorizationId ?? "")).state, "closed");
 
   const { link } = await shop.createRequest({ amount: 1250n, reference: "order 2" });
@@ -75,4 +84,22 @@ void test("the page gives a hold and a subscription, revokes that, collects a ho
   await page.click("#signed-close");
   await page.goto(`${pageUrl}#${link}`);
   await waitForText(page, "signed-status", "already paid");
+  await page.click("#signed-close");
+
+  await page.context().grantPermissions(["clipboard-read", "clipboard-write"]);
+  await page.click("#receive-tab");
+  await page.fill("#request-amount", "3");
+  await page.fill("#request-reference", "x".repeat(40));
+  await page.click("#sign-request");
+  await waitForText(page, "receive-status", "expected at most 39");
+  await page.fill("#request-reference", "order 3");
+  await page.click("#sign-request");
+  await waitForText(page, "qr-caption", /3\.00 EUR until/);
+  await page.reload();
+  await page.click("#receive-tab");
+  await page.click("#copy-link");
+  await waitForText(page, "receive-status", "copied");
+  const ownLink = await page.evaluate(() => navigator.clipboard.readText());
+  assert.deepEqual([(await shop.parseRequest(ownLink)).reference, (await shop.payRequest(ownLink)).status], ["order 3", "settled"]);
+  await waitForText(page, "received", /^Paid\. Received 3\.00 EUR/);
 }));

@@ -40,7 +40,7 @@ func openWallet(arguments []js.Value) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return map[string]any{
+	handle := map[string]any{
 		"address": wallet.GetAddress().String(),
 		"hashKey": js.FuncOf(func(_ js.Value, arguments []js.Value) any {
 			if hash, err := wallet.HashKey(arguments[0].String()); err == nil {
@@ -82,7 +82,9 @@ func openWallet(arguments []js.Value) (any, error) {
 			wallet.Close()
 			return true, nil
 		}),
-	}, nil
+	}
+	addBankFileMethods(handle, wallet)
+	return handle, nil
 }
 
 func exportGetter[Response any](method func(context.Context) (Response, error)) js.Func {

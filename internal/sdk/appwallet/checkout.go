@@ -24,6 +24,8 @@ type PaymentRequest struct {
 	Amount      int64  `json:"amount,string"`
 	Reference   string `json:"reference"`
 	ExpiresAtMs int64  `json:"expiresAt"`
+	// PaymentReference is that of the credit which pays it.
+	PaymentReference string `json:"paymentReference"`
 }
 
 func convertRequest(request *protocol.PaymentRequest, err error) (*PaymentRequest, error) {
@@ -32,7 +34,7 @@ func convertRequest(request *protocol.PaymentRequest, err error) (*PaymentReques
 	}
 	return &PaymentRequest{
 		Link: request.String(), Payee: request.Payee.String(), Amount: int64(request.Amount), Reference: request.Reference,
-		ExpiresAtMs: request.ExpiresAt.Time().UnixMilli(),
+		ExpiresAtMs: request.ExpiresAt.Time().UnixMilli(), PaymentReference: request.FormatPaymentReference(),
 	}, nil
 }
 

@@ -44,8 +44,17 @@ func isInputError(err error) bool {
 	return slices.ContainsFunc(inputErrors, func(target error) bool { return errors.Is(err, target) })
 }
 
+// codedError has its own result of ClassifyError.
+type codedError struct {
+	error
+	code string
+}
+
 // ClassifyError returns an ErrorCode of web/src/types.ts.
 func ClassifyError(err error) string {
+	if coded, hasCode := errors.AsType[codedError](err); hasCode {
+		return coded.code
+	}
 	refusal, isRefusal := errors.AsType[*client.RefusalError](err)
 	_, isClockWrong := errors.AsType[*client.ClockError](err)
 	switch _, isHalted := errors.AsType[*lightclient.ConflictError](err); {

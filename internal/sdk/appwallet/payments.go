@@ -91,12 +91,6 @@ func (w *Wallet) ValidatePayment(request Payment) error {
 	return err
 }
 
-// recipientStatusNames are the values of RecipientStatus in web/src/types.ts.
-var recipientStatusNames = map[client.RecipientStatus]string{
-	client.RecipientReady: "ready", client.RecipientMissing: "missing",
-	client.RecipientStalled: "stalled", client.RecipientUnchecked: "unchecked",
-}
-
 // CheckRecipient is client.Client.CheckRecipients for one address.
 func (w *Wallet) CheckRecipient(ctx context.Context, recipient protocol.Address) (string, error) {
 	statuses, err := w.client.CheckRecipients(ctx, []protocol.Address{recipient})
@@ -105,7 +99,7 @@ func (w *Wallet) CheckRecipient(ctx context.Context, recipient protocol.Address)
 	} else if err != nil {
 		return "", err
 	}
-	return recipientStatusNames[statuses[0]], nil
+	return statuses[0].GetName(), nil
 }
 
 // preparePayment validates request. A payment without a key is new, so it is refused if the balance does not cover it.

@@ -5,9 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
-	"math"
 	"math/big"
-	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -30,13 +28,13 @@ type entryTotal struct {
 }
 
 // StatementWriter writes one camt.053.001.08 message. The balances precede the entries and are known only after them, so the
-// entries wait in a temporary file.
+// entries wait in a spool.
 type StatementWriter struct {
 	accounts        Accounts
 	currency        protocol.Currency
 	start           time.Time
 	zone            *time.Location
-	spool           *os.File
+	spool           spool
 	entries         *xmlWriter
 	firstTime       time.Time
 	credits, debits entryTotal
@@ -49,11 +47,10 @@ func NewStatementWriter(accounts Accounts, currency protocol.Currency, start tim
 	if err != nil {
 		return nil, err
 	}
-	spool, err := os.CreateTemp("", "nalora-statement-")
+	spool, err := openSpool()
 	if err != nil {
 		return nil, err
 	}
-	_ = os.Remove(spool.Name()) // Then a killed process leaves no entries behind. Where an open file cannot be removed, Close does it.
 	return &StatementWriter{
 		accounts: accounts, currency: currency, start: start, zone: zone, spool: spool, entries: newXMLWriter(spool),
 	}, nil
@@ -67,12 +64,8 @@ func (s *StatementWriter) localizeTime(instant time.Time) time.Time {
 	return instant.In(s.start.Location())
 }
 
-// Close releases the temporary file.
-func (s *StatementWriter) Close() error {
-	err := s.spool.Close()
-	_ = os.Remove(s.spool.Name())
-	return err
-}
+// Close releases the spool.
+func (s *StatementWriter) Close() error { return s.spool.Close() }
 
 // AddEntry books the change of the balance that receipt causes, its fee included. A receipt without a change is no booking.
 func (s *StatementWriter) AddEntry(receipt *protocol.Receipt) error {
@@ -196,7 +189,7 @@ func (s *StatementWriter) Finish(output io.Writer, statement Statement, now time
 	if w.err != nil {
 		return w.err
 	}
-	_, err := w.buffer.ReadFrom(io.NewSectionReader(s.spool, 0, math.MaxInt64))
+	_, err := s.spool.WriteTo(w.buffer)
 	w.writeRaw("</Stmt>\n</BkToCstmrStmt>\n</Document>\n")
 	return errors.Join(err, w.flush())
 }

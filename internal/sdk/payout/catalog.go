@@ -10,17 +10,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/nalora/nalora/internal/storage/store"
+	"github.com/nalora/nalora/internal/sdk/payout/journalstore"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-const (
-	maxBatchNameBytes = 4096
-	segmentBytes      = 64 << 20
-)
+const maxBatchNameBytes = 4096
 
 // opaqueNamePrefix precedes an absolute path that is a batch's whole name. No command-line argument can contain it.
 const opaqueNamePrefix = "\x00"
@@ -80,23 +75,21 @@ func (r *runRecord) Code(c *codec.Codec) {
 
 // catalog is the directory of one account's batches: a log of their runs, and a journal and an index for each.
 type catalog struct {
-	fileSystem vfs.FS
-	directory  string
-	log        *store.Segments
-	runs       []runRecord // Oldest first.
+	store journalstore.Store
+	log   journalstore.Log
+	runs  []runRecord // Oldest first.
 }
 
-func openCatalog(fileSystem vfs.FS, directory string) (_ *catalog, err error) {
-	c := &catalog{fileSystem: fileSystem, directory: directory}
-	c.log, err = store.OpenSegments(fileSystem, fileSystem.PathJoin(directory, "runs"),
-		segmentBytes, 0, func(_ store.Position, record []byte) error {
-			var run runRecord
-			err := codec.Decode(record, &run)
-			c.runs = append(c.runs, run)
-			return err
-		})
+func openCatalog(store journalstore.Store) (_ *catalog, err error) {
+	c := &catalog{store: store}
+	c.log, err = store.OpenLog("runs", func(record []byte) error {
+		var run runRecord
+		err := codec.Decode(record, &run)
+		c.runs = append(c.runs, run)
+		return err
+	})
 	if err != nil {
-		return nil, fmt.Errorf("read the list of batches in %s: %w", directory, err)
+		return nil, fmt.Errorf("read the list of batches: %w", err)
 	}
 	return c, nil
 }
@@ -105,8 +98,7 @@ func openCatalog(fileSystem vfs.FS, directory string) (_ *catalog, err error) {
 func (c *catalog) appendRun(run runRecord) error {
 	run.time = cmp.Or(run.time, protocol.NewTimestamp(time.Now()))
 	c.runs = append(c.runs, run)
-	_, err := c.log.Append(&run)
-	return errors.Join(err, c.log.Sync())
+	return errors.Join(c.log.Append(&run), c.log.Sync())
 }
 
 // needsImport reports whether the catalog has batches of version 1 whose keys the ledger may lack.
@@ -136,24 +128,23 @@ func (c *catalog) listJournalsSince(start protocol.Timestamp) (journalNames []st
 	return journalNames
 }
 
-func (c *catalog) buildPath(prefix, journalName string) string {
+func buildLogName(prefix, journalName string) string {
 	digest := sha256.Sum256([]byte(journalName))
-	return c.fileSystem.PathJoin(c.directory, fmt.Sprintf("%s-%x", prefix, digest[:16]))
+	return fmt.Sprintf("%s-%x", prefix, digest[:16])
 }
 
 // openJournalLog calls visitState for each state in the journal journalName, oldest first.
-func (c *catalog) openJournalLog(journalName string, visitState func(*RowState)) (*store.Segments, error) {
-	log, err := store.OpenSegments(c.fileSystem, c.buildPath("journal", journalName),
-		segmentBytes, 0, func(_ store.Position, record []byte) error {
-			var decoded stateRecord
-			if err := codec.Decode(record, &decoded); err != nil {
-				return err
-			}
-			for index := range decoded.states {
-				visitState(decoded.getState(index))
-			}
-			return nil
-		})
+func (c *catalog) openJournalLog(journalName string, visitState func(*RowState)) (journalstore.Log, error) {
+	log, err := c.store.OpenLog(buildLogName("journal", journalName), func(record []byte) error {
+		var decoded stateRecord
+		if err := codec.Decode(record, &decoded); err != nil {
+			return err
+		}
+		for index := range decoded.states {
+			visitState(decoded.getState(index))
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, fmt.Errorf("read the journal of batch %q: %w", getBatchName(journalName), err)
 	}

@@ -18,7 +18,7 @@ const minPayoutInterval = 12 * time.Hour
 // checkRun refuses a run that may not do what the user intends, and otherwise returns the cost of sending the rows at openIndexes.
 func (r *runner) checkRun(ctx context.Context, openIndexes []int, account *protocol.Account) (Cost, error) {
 	if err := cmp.Or(r.journal.checkImportedNonces(), r.journal.checkMessageID()); err != nil {
-		return Cost{}, err
+		return Cost{}, refusalError{err}
 	}
 	if r.journal.acceptResumableFile(); len(openIndexes) == 0 {
 		return Cost{}, r.checkFinishedBatch()
@@ -28,8 +28,8 @@ func (r *runner) checkRun(ctx context.Context, openIndexes []int, account *proto
 	}
 	// Under a mistyped name every row is unpaid, so the follow-up would have the paid rows too.
 	if r.Withdraw && !r.journal.HasStarted() {
-		return Cost{}, fmt.Errorf("batch %q has sent no row, so there is nothing to withdraw; pass the --batch of the earlier run",
-			r.journal.batchName)
+		return Cost{}, refusalError{fmt.Errorf(
+			"batch %q has sent no row, so there is nothing to withdraw; pass the --batch of the earlier run", r.journal.batchName)}
 	}
 	if err := r.checkUnfinishedBatch(); err != nil {
 		return Cost{}, err
@@ -97,8 +97,8 @@ func (r *runner) checkFee() error {
 		return nil
 	}
 	formatAmount := r.Tariff.Currency.FormatAmount
-	return fmt.Errorf("the fee is %s per row, above the limit of %s for batch %q, and this run paid nothing. "+
-		"To accept it, pass --max-fee %d", formatAmount(r.Tariff.Fee), formatAmount(r.feeLimit), r.journal.batchName, r.Tariff.Fee)
+	return refusalError{fmt.Errorf("the fee is %s per row, above the limit of %s for batch %q, and this run paid nothing. "+
+		"To accept it, pass --max-fee %d", formatAmount(r.Tariff.Fee), formatAmount(r.feeLimit), r.journal.batchName, r.Tariff.Fee)}
 }
 
 // selectFeeLimit returns the highest fee that the user has accepted: MaxFee, or else the fee with which the batch started.
@@ -133,8 +133,8 @@ func (r *runner) computeCost(openIndexes []int, balance uint64) (Cost, error) {
 	fees := new(big.Int).Mul(big.NewInt(int64(feeCount)), new(big.Int).SetUint64(r.Tariff.Fee))
 	if cost.Fees = fees.Uint64(); !fees.IsUint64() || debitAmount > balance || cost.Fees > balance-debitAmount {
 		formatAmount := r.Tariff.Currency.FormatAmount
-		return cost, fmt.Errorf("the unpaid rows need %s and %d fees of %s, but the balance is %s, and this run paid nothing",
-			formatAmount(debitAmount), feeCount, formatAmount(r.Tariff.Fee), formatAmount(balance))
+		return cost, refusalError{fmt.Errorf("the unpaid rows need %s and %d fees of %s, but the balance is %s, and this run paid nothing",
+			formatAmount(debitAmount), feeCount, formatAmount(r.Tariff.Fee), formatAmount(balance))}
 	}
 	return cost, nil
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/sdk/payout"
+	"github.com/nalora/nalora/internal/sdk/payout/journalstore/diskstore"
 	"github.com/nalora/nalora/internal/sdk/spreadsheet"
 )
 
@@ -144,7 +145,7 @@ func TestWithdrawnRowsAreNeverPaidAndFormFollowUp(t *testing.T) {
 		require.Equal(t, ledger.sumFees(), summary.Fees)
 	}
 
-	journal, err := payout.OpenJournal(disk, "/state", file, "may")
+	journal, err := payout.OpenJournal(diskstore.New(disk, "/state"), file, "may")
 	require.NoError(t, err)
 	defer journal.Close()
 	for _, format := range []spreadsheet.AmountFormat{{}, {Decimals: 2}, {Decimals: 2, DecimalSeparator: ","}} {
@@ -261,7 +262,7 @@ func TestWithdrawalSkipsNoKey(t *testing.T) {
 	ledger, file := newMockLedger(), newFile("may", 1)
 	ledger.setStatus(client.StatusUnknown)
 	requireRun(t, vfs.NewMem(), file, ledger, payout.Options{}, 0, "")
-	journal, err := payout.OpenJournal(vfs.NewMem(), "/state", file, "may")
+	journal, err := payout.OpenJournal(diskstore.New(vfs.NewMem(), "/state"), file, "may")
 	require.NoError(t, err)
 	defer journal.Close()
 	require.NoError(t, payout.Run(t.Context(), journal, &repeatingPayer{mockLedger: ledger}, payout.Options{

@@ -18,6 +18,7 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/sdk/payout"
+	"github.com/nalora/nalora/internal/sdk/payout/journalstore/diskstore"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -159,7 +160,7 @@ func (s *copyScenario) runCopy(nameIndex int) error {
 }
 
 func runWithPayer(t *testing.T, file *payout.File, payer payout.Payer, batchIdleTimeout time.Duration) error {
-	journal, err := payout.OpenJournal(vfs.NewMem(), "/state", file, file.Path)
+	journal, err := payout.OpenJournal(diskstore.New(vfs.NewMem(), "/state"), file, file.Path)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/sdk/payout"
+	"github.com/nalora/nalora/internal/sdk/payout/journalstore/diskstore"
 )
 
 // withdrawText starts a batch with the rows of text, withdraws them all, and writes its follow-up file.
@@ -23,7 +24,7 @@ func withdrawText(t *testing.T, batchName, text string, options payout.FileOptio
 		_, err = runBatch(t, disk, file, batchName, ledger, payout.Options{Withdraw: withdraws})
 		require.NoError(t, err)
 	}
-	journal, err := payout.OpenJournal(disk, "/state", file, batchName)
+	journal, err := payout.OpenJournal(diskstore.New(disk, "/state"), file, batchName)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, journal.Close()) })
 	var workbook bytes.Buffer

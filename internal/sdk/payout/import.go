@@ -8,20 +8,20 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/sdk/payout/journalstore"
 )
 
 // maxConcurrentImports is large because imports share requests.
 const maxConcurrentImports = 4096
 
-// ImportJournals records on the ledger the keys of the rows that the version 1 journals in directory have sent under nonces,
+// ImportJournals records on the ledger the keys of the rows that the version 1 journals in store have sent under nonces,
 // except those that expired unexecuted. Afterwards no host pays a row again, with or without the journals. It pays no row, can be
-// repeated after any failure, and returns the number of keys that this call added. The caller must exclude other processes from directory.
-func ImportJournals(ctx context.Context, fileSystem vfs.FS, directory string, payer Payer, progressTimeout time.Duration) (int, error) {
-	catalog, err := openCatalog(fileSystem, directory)
+// repeated after any failure, and returns the number of keys that this call added.
+func ImportJournals(ctx context.Context, store journalstore.Store, payer Payer, progressTimeout time.Duration) (int, error) {
+	catalog, err := openCatalog(store)
 	if err != nil {
 		return 0, err
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/sdk/payout"
+	"github.com/nalora/nalora/internal/sdk/payout/journalstore/diskstore"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -31,7 +32,7 @@ func (l *mockLedger) executeUnderNonce(nonce uint64, reference string, status cl
 }
 
 func TestVersion1JournalOpens(t *testing.T) {
-	journal, err := payout.OpenJournal(copySample(t, "journal-v1"), "/state", newFile("payout.csv", 2), "sample")
+	journal, err := payout.OpenJournal(diskstore.New(copySample(t, "journal-v1"), "/state"), newFile("payout.csv", 2), "sample")
 	require.NoError(t, err)
 	var results strings.Builder
 	require.NoError(t, errors.Join(journal.WriteResults(&results), journal.Close()))
@@ -44,7 +45,7 @@ func TestImportedBatchPaysNothingFromEmptyDisk(t *testing.T) {
 	ledger.executeUnderNonce(1, "0", client.StatusSettled)
 	ledger.executeUnderNonce(2, "1", client.StatusSettled)
 	for _, expectedCount := range []int{2, 0} {
-		importedCount, err := payout.ImportJournals(t.Context(), disk, "/state", ledger, time.Hour)
+		importedCount, err := payout.ImportJournals(t.Context(), diskstore.New(disk, "/state"), ledger, time.Hour)
 		require.NoError(t, err)
 		require.Equal(t, expectedCount, importedCount)
 	}
@@ -66,7 +67,7 @@ func openInterruptedSample(t *testing.T) (vfs.FS, *mockLedger) {
 func TestExpiredVersion1RowIsNotImportedAndPaysOnce(t *testing.T) {
 	disk, ledger := openInterruptedSample(t)
 	ledger.blockTime = math.MaxInt64
-	_, err := payout.ImportJournals(t.Context(), disk, "/state", ledger, time.Hour)
+	_, err := payout.ImportJournals(t.Context(), diskstore.New(disk, "/state"), ledger, time.Hour)
 	require.NoError(t, err)
 	require.ElementsMatch(t, []uint64{3, 4, 5}, slices.Collect(maps.Values(ledger.importedNonces)))
 	file, options := newFile("/june/payroll.csv", 5), payout.Options{IsBatchExplicit: true, AllowDuplicates: true}
@@ -80,10 +81,10 @@ func TestInterruptedVersion1BatchContinues(t *testing.T) {
 		disk, ledger := openInterruptedSample(t)
 		if !keepsJournal {
 			ledger.beforeReply = func() error { return errCrash }
-			_, err := payout.ImportJournals(t.Context(), disk, "/state", ledger, time.Hour)
+			_, err := payout.ImportJournals(t.Context(), diskstore.New(disk, "/state"), ledger, time.Hour)
 			require.ErrorIs(t, err, errCrash)
 			ledger.beforeReply = func() error { return nil }
-			_, err = payout.ImportJournals(t.Context(), disk, "/state", ledger, time.Hour)
+			_, err = payout.ImportJournals(t.Context(), diskstore.New(disk, "/state"), ledger, time.Hour)
 			require.NoError(t, err)
 			disk = vfs.NewMem()
 		}

@@ -7,13 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/nalora/nalora/internal/storage/store"
+	"github.com/nalora/nalora/internal/sdk/payout/journalstore"
 )
 
 // Journal is what one host knows about a batch. No payment depends on it: any copy is safe, and so is none.
-// The caller must exclude other processes from its directory.
 type Journal struct {
 	File          *File
 	states        []RowState    // By row of File.
@@ -28,21 +25,21 @@ type Journal struct {
 	batchName, journalName string
 	absolutePath           string // Of File.
 	catalog                *catalog
-	log                    *store.Segments
+	log                    journalstore.Log
 	changes                stateRecord // Not yet appended to log.
 }
 
-// OpenJournal returns the journal of the batch batchName in directory, with the states of the rows of file. It writes nothing.
-func OpenJournal(fileSystem vfs.FS, directory string, file *File, batchName string) (*Journal, error) {
+// OpenJournal returns the journal of the batch batchName in store, with the states of the rows of file. It writes nothing.
+func OpenJournal(store journalstore.Store, file *File, batchName string) (*Journal, error) {
 	if batchName == "" || len(batchName) > maxBatchNameBytes || strings.HasPrefix(batchName, opaqueNamePrefix) {
 		return nil, fmt.Errorf("the batch name has %d bytes, expected 1 to %d that do not start with NUL",
 			len(batchName), maxBatchNameBytes)
 	}
 	absolutePath, err := filepath.Abs(file.Path)
-	if err != nil {
+	if err != nil && store != journalstore.Discard { // Only the journals of earlier versions have paths as their names.
 		return nil, err
 	}
-	catalog, err := openCatalog(fileSystem, directory)
+	catalog, err := openCatalog(store)
 	if err != nil {
 		return nil, err
 	}
@@ -161,7 +158,7 @@ func (j *Journal) saveState(index int) error {
 
 func (j *Journal) appendChanges() (err error) {
 	if len(j.changes.states) > 0 {
-		_, err = j.log.Append(&j.changes)
+		err = j.log.Append(&j.changes)
 		j.changes.states = j.changes.states[:0]
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/internal/sdk/payout/journalstore/diskstore"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec/codectest"
 )
@@ -25,7 +26,7 @@ func FuzzFingerprintRecord(f *testing.F) { codectest.Fuzz(f, &fingerprintRecord{
 func TestVersion1CatalogOpens(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/journal-v1")))
-	catalog, err := openCatalog(vfs.Default, directory)
+	catalog, err := openCatalog(diskstore.New(vfs.Default, directory))
 	require.NoError(t, err)
 	defer catalog.log.Close()
 	require.Equal(t, []string{"sample"}, catalog.listJournalsSince(0))

@@ -7,8 +7,8 @@ import (
 	"maps"
 
 	"github.com/nalora/nalora/internal/sdk/iso20022"
+	"github.com/nalora/nalora/internal/sdk/payout/journalstore"
 	"github.com/nalora/nalora/internal/sdk/spreadsheet"
-	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -57,14 +57,13 @@ func (r *fingerprintRecord) Code(c *codec.Codec) {
 	codec.List(c, (*[]uint64)(r), maxRecordFingerprints, func(fingerprint *uint64, c *codec.Codec) { c.Uint64(fingerprint) })
 }
 
-func (c *catalog) openIndex(journalName string, visitRecord func(fingerprintRecord)) (*store.Segments, error) {
-	index, err := store.OpenSegments(c.fileSystem, c.buildPath("index", journalName),
-		segmentBytes, 0, func(_ store.Position, record []byte) error {
-			var fingerprints fingerprintRecord
-			err := codec.Decode(record, &fingerprints)
-			visitRecord(fingerprints)
-			return err
-		})
+func (c *catalog) openIndex(journalName string, visitRecord func(fingerprintRecord)) (journalstore.Log, error) {
+	index, err := c.store.OpenLog(buildLogName("index", journalName), func(record []byte) error {
+		var fingerprints fingerprintRecord
+		err := codec.Decode(record, &fingerprints)
+		visitRecord(fingerprints)
+		return err
+	})
 	if err != nil {
 		return nil, fmt.Errorf("read the index of batch %q: %w", getBatchName(journalName), err)
 	}
@@ -80,7 +79,7 @@ func (c *catalog) appendFingerprints(journalName string, fingerprints fingerprin
 	// The last record is never full, so that a copy which lacks it is known to be incomplete.
 	for start := 0; start <= len(fingerprints); start += maxRecordFingerprints {
 		record := fingerprints[start:min(len(fingerprints), start+maxRecordFingerprints)]
-		if _, err := index.Append(&record); err != nil {
+		if err := index.Append(&record); err != nil {
 			return errors.Join(err, index.Close())
 		}
 	}

@@ -27,6 +27,17 @@ func (f *File) GetMessageBatchName() string {
 	return messageBatchPrefix + f.Message.MessageID
 }
 
+// ReadMessage is ReadFile for a pain.001 message that is in no file. total is in minor units, or 0 if the user has passed none.
+func ReadMessage(input io.Reader, total uint64, options FileOptions) (*File, error) {
+	file := &File{Path: "the message", network: options.Network, payer: options.Payer}
+	limited := &io.LimitedReader{R: input, N: spreadsheet.MaxFileBytes + 1}
+	err := file.readMessage(limited, total, options)
+	if limited.N == 0 {
+		err = fmt.Errorf("the message exceeds the limit of %d bytes", spreadsheet.MaxFileBytes)
+	}
+	return file, err
+}
+
 // readMessage reads a pain.001 message. total is 0 if the user has passed none.
 func (f *File) readMessage(input io.Reader, total uint64, options FileOptions) error {
 	if options.SheetName+options.Encoding+options.DecimalSeparator+options.RecipientColumn+options.AmountColumn+

@@ -18,6 +18,7 @@ import (
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/sdk/iso20022"
 	"github.com/nalora/nalora/internal/sdk/payout"
+	"github.com/nalora/nalora/internal/sdk/payout/journalstore/diskstore"
 )
 
 const (
@@ -132,7 +133,7 @@ func runMessage(t *testing.T, file *payout.File, ledger *mockLedger, options pay
 	if _, err := runBatch(t, disk, file, file.GetMessageBatchName(), ledger, options); err != nil {
 		return report, err
 	}
-	journal, err := payout.OpenJournal(disk, "/state", file, file.GetMessageBatchName())
+	journal, err := payout.OpenJournal(diskstore.New(disk, "/state"), file, file.GetMessageBatchName())
 	require.NoError(t, err)
 	defer journal.Close()
 	var text bytes.Buffer

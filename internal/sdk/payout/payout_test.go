@@ -20,6 +20,7 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/sdk/payout"
+	"github.com/nalora/nalora/internal/sdk/payout/journalstore/diskstore"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -56,7 +57,7 @@ func runPayout(t *testing.T, fileSystem vfs.FS, file *payout.File, ledger *mockL
 
 func runBatch(t *testing.T, fileSystem vfs.FS, file *payout.File, batchName string, ledger *mockLedger, options payout.Options,
 ) (payout.Summary, error) {
-	journal, err := payout.OpenJournal(fileSystem, "/state", file, batchName)
+	journal, err := payout.OpenJournal(diskstore.New(fileSystem, "/state"), file, batchName)
 	if err != nil {
 		return payout.Summary{}, err
 	}
@@ -230,7 +231,7 @@ func TestProgressTimeoutAppliesOnlyToNetwork(t *testing.T) {
 			time.Sleep(time.Minute)
 			return context.Canceled
 		}
-		journal, err := payout.OpenJournal(vfs.NewMem(), "/state", newFile("payout.csv", 1), "batch")
+		journal, err := payout.OpenJournal(diskstore.New(vfs.NewMem(), "/state"), newFile("payout.csv", 1), "batch")
 		require.NoError(t, err)
 		defer journal.Close()
 		err = payout.Run(t.Context(), journal, ledger, payout.Options{

@@ -21,6 +21,7 @@ import (
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/sdk/payout"
+	"github.com/nalora/nalora/internal/sdk/payout/journalstore/diskstore"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -240,7 +241,7 @@ func (l *lifecycle) runFile(host *modelHost, batch *modelBatch, rows []payout.Pa
 	}
 	host.isRunning = true
 	defer func() { host.isRunning = false }()
-	journal, err := payout.OpenJournal(host.disk, "/state", file, name)
+	journal, err := payout.OpenJournal(diskstore.New(host.disk, "/state"), file, name)
 	require.NoError(l.t, err)
 	defer func() { require.NoError(l.t, journal.Close()) }()
 	isStarted := false

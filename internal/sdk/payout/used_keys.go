@@ -62,7 +62,7 @@ func (r *runner) checkJournalKeys(ctx context.Context) error {
 	}
 	return fmt.Errorf("this host has results of batch %q that the ledger lacks, as after a restart ceremony that reverted them, "+
 		"and this run paid nothing.\nMove the directory %s away, and run the same command again, which pays no row twice",
-		journal.batchName, journal.catalog.directory)
+		journal.batchName, journal.catalog.store)
 }
 
 func (r *runner) listUsedKeys(ctx context.Context, keys []string) ([]bool, error) {

@@ -6,6 +6,7 @@ package proxyclient
 import (
 	"bytes"
 	"context"
+	"encoding/xml"
 	"io"
 	"net/http"
 	"net/url"
@@ -15,6 +16,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/oapi-codegen/runtime"
+	openapi_types "github.com/oapi-codegen/runtime/types"
 )
 
 // Defines values for AuthorizationType.
@@ -349,6 +351,14 @@ type Quorum struct {
 	Threshold    Count       `json:"threshold"`
 }
 
+// Recipient defines model for Recipient.
+type Recipient struct {
+	Address Address `json:"address"`
+
+	// Status ready, missing, stalled or unchecked
+	Status string `json:"status"`
+}
+
 // Refund Without an amount, it refunds all that remains.
 type Refund struct {
 	// Amount Whole minor units.
@@ -531,6 +541,26 @@ type CreatePaymentParams struct {
 	IdempotencyKey PaymentKey `json:"Idempotency-Key"`
 }
 
+// PayMessageParams defines parameters for PayMessage.
+type PayMessageParams struct {
+	// Yes Consents after the error unready_recipients.
+	Yes *bool `form:"yes,omitempty" json:"yes,omitempty"`
+
+	// Total Only a message without a CtrlSum needs it.
+	Total              *Amount `form:"total,omitempty" json:"total,omitempty"`
+	MaxFee             *Amount `form:"max_fee,omitempty" json:"max_fee,omitempty"`
+	OmitLongRemittance *bool   `form:"omit_long_remittance,omitempty" json:"omit_long_remittance,omitempty"`
+	PayEarly           *bool   `form:"pay_early,omitempty" json:"pay_early,omitempty"`
+	AllowDuplicates    *bool   `form:"allow_duplicates,omitempty" json:"allow_duplicates,omitempty"`
+	DuplicateDays      *Count  `form:"duplicate_days,omitempty" json:"duplicate_days,omitempty"`
+
+	// IgnoreBatch IDs of batches with commas between them.
+	IgnoreBatch   *string `form:"ignore_batch,omitempty" json:"ignore_batch,omitempty"`
+	RetryRejected *bool   `form:"retry_rejected,omitempty" json:"retry_rejected,omitempty"`
+	Withdraw      *bool   `form:"withdraw,omitempty" json:"withdraw,omitempty"`
+	DryRun        *bool   `form:"dry_run,omitempty" json:"dry_run,omitempty"`
+}
+
 // GetPaymentRequestParams defines parameters for GetPaymentRequest.
 type GetPaymentRequestParams struct {
 	// Wait Delays the state open until the proxy's timeout.
@@ -547,6 +577,9 @@ type GetStatementParams struct {
 
 	// Balances Requires the opening and the closing balance.
 	Balances *bool `form:"balances,omitempty" json:"balances,omitempty"`
+
+	// Format json, which is the default, or camt.053
+	Format *string `form:"format,omitempty" json:"format,omitempty"`
 }
 
 // CreateAuthorizationJSONRequestBody defines body for CreateAuthorization for application/json ContentType.
@@ -757,6 +790,15 @@ type ClientInterface interface {
 	// Corresponds with POST /v1/payments/{id}/refunds (the `CreateRefund` operationId).
 	CreateRefund(ctx context.Context, id Hash, body CreateRefundJSONRequestBody, reqEditors ...RequestEditorFn) (*http.Response, error)
 
+	// PayMessageWithBody Pays each transfer of a pain.001 message once per MsgId, so the request is safe to repeat.
+	//
+	// Each parameter is a flag of nalora pay.
+	//
+	// Takes any type of body and a specified content type.
+	//
+	// Corresponds with POST /v1/payouts (the `PayMessage` operationId).
+	PayMessageWithBody(ctx context.Context, params *PayMessageParams, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*http.Response, error)
+
 	// VerifyProofWithBody Verifies the proof of a payment between any two accounts. A read token permits it.
 	//
 	// Takes any type of body and a specified content type.
@@ -770,6 +812,11 @@ type ClientInterface interface {
 	//
 	// Corresponds with POST /v1/proofs/verify (the `VerifyProof` operationId).
 	VerifyProof(ctx context.Context, body VerifyProofJSONRequestBody, reqEditors ...RequestEditorFn) (*http.Response, error)
+
+	// CheckRecipient Reports whether an address has an account and its shard certifies. With any status but ready, ask the payer before paying.
+	//
+	// Corresponds with GET /v1/recipients/{address} (the `CheckRecipient` operationId).
+	CheckRecipient(ctx context.Context, address Address, reqEditors ...RequestEditorFn) (*http.Response, error)
 
 	// CreatePaymentRequestWithBody Signs a new request for a payment to this account. Nothing is stored, so keep its link.
 	//
@@ -1178,6 +1225,25 @@ func (c *Client) CreateRefund(ctx context.Context, id Hash, body CreateRefundJSO
 	return c.Client.Do(req)
 }
 
+// PayMessageWithBody Pays each transfer of a pain.001 message once per MsgId, so the request is safe to repeat.
+//
+// Each parameter is a flag of nalora pay.
+//
+// Takes any type of body and a specified content type.
+//
+// Corresponds with POST /v1/payouts (the `PayMessage` operationId).
+func (c *Client) PayMessageWithBody(ctx context.Context, params *PayMessageParams, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*http.Response, error) {
+	req, err := NewPayMessageRequestWithBody(c.Server, params, contentType, body)
+	if err != nil {
+		return nil, err
+	}
+	req = req.WithContext(ctx)
+	if err := c.applyEditors(ctx, req, reqEditors); err != nil {
+		return nil, err
+	}
+	return c.Client.Do(req)
+}
+
 // VerifyProofWithBody Verifies the proof of a payment between any two accounts. A read token permits it.
 //
 // Takes any type of body and a specified content type.
@@ -1202,6 +1268,21 @@ func (c *Client) VerifyProofWithBody(ctx context.Context, contentType string, bo
 // Corresponds with POST /v1/proofs/verify (the `VerifyProof` operationId).
 func (c *Client) VerifyProof(ctx context.Context, body VerifyProofJSONRequestBody, reqEditors ...RequestEditorFn) (*http.Response, error) {
 	req, err := NewVerifyProofRequest(c.Server, body)
+	if err != nil {
+		return nil, err
+	}
+	req = req.WithContext(ctx)
+	if err := c.applyEditors(ctx, req, reqEditors); err != nil {
+		return nil, err
+	}
+	return c.Client.Do(req)
+}
+
+// CheckRecipient Reports whether an address has an account and its shard certifies. With any status but ready, ask the payer before paying.
+//
+// Corresponds with GET /v1/recipients/{address} (the `CheckRecipient` operationId).
+func (c *Client) CheckRecipient(ctx context.Context, address Address, reqEditors ...RequestEditorFn) (*http.Response, error) {
+	req, err := NewCheckRecipientRequest(c.Server, address)
 	if err != nil {
 		return nil, err
 	}
@@ -2102,6 +2183,182 @@ func NewCreateRefundRequestWithBody(server string, id Hash, contentType string, 
 	return req, nil
 }
 
+// NewPayMessageRequestWithBody constructs an http.Request for the PayMessage method, with any body, and a specified content type
+func NewPayMessageRequestWithBody(server string, params *PayMessageParams, contentType string, body io.Reader) (*http.Request, error) {
+	var err error
+
+	serverURL, err := url.Parse(server)
+	if err != nil {
+		return nil, err
+	}
+
+	operationPath := "/v1/payouts"
+	if operationPath[0] == '/' {
+		operationPath = "." + operationPath
+	}
+
+	queryURL, err := serverURL.Parse(operationPath)
+	if err != nil {
+		return nil, err
+	}
+
+	if params != nil {
+		// queryValues collects non-styled parameters (passthrough, JSON)
+		// that are safe to round-trip through url.Values.Encode().
+		queryValues := queryURL.Query()
+		// rawQueryFragments collects pre-encoded query fragments from
+		// styled parameters, preserving literal commas as delimiters
+		// per the OpenAPI spec (e.g. "color=blue,black,brown").
+		var rawQueryFragments []string
+
+		if params.Yes != nil {
+
+			if queryFrag, err := runtime.StyleParamWithOptions("form", true, "yes", *params.Yes, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationQuery, Type: "boolean", Format: ""}); err != nil {
+				return nil, err
+			} else {
+				for _, qp := range strings.Split(queryFrag, "&") {
+					rawQueryFragments = append(rawQueryFragments, qp)
+				}
+			}
+
+		}
+
+		if params.Total != nil {
+
+			if queryFrag, err := runtime.StyleParamWithOptions("form", true, "total", *params.Total, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationQuery, Type: "string", Format: ""}); err != nil {
+				return nil, err
+			} else {
+				for _, qp := range strings.Split(queryFrag, "&") {
+					rawQueryFragments = append(rawQueryFragments, qp)
+				}
+			}
+
+		}
+
+		if params.MaxFee != nil {
+
+			if queryFrag, err := runtime.StyleParamWithOptions("form", true, "max_fee", *params.MaxFee, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationQuery, Type: "string", Format: ""}); err != nil {
+				return nil, err
+			} else {
+				for _, qp := range strings.Split(queryFrag, "&") {
+					rawQueryFragments = append(rawQueryFragments, qp)
+				}
+			}
+
+		}
+
+		if params.OmitLongRemittance != nil {
+
+			if queryFrag, err := runtime.StyleParamWithOptions("form", true, "omit_long_remittance", *params.OmitLongRemittance, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationQuery, Type: "boolean", Format: ""}); err != nil {
+				return nil, err
+			} else {
+				for _, qp := range strings.Split(queryFrag, "&") {
+					rawQueryFragments = append(rawQueryFragments, qp)
+				}
+			}
+
+		}
+
+		if params.PayEarly != nil {
+
+			if queryFrag, err := runtime.StyleParamWithOptions("form", true, "pay_early", *params.PayEarly, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationQuery, Type: "boolean", Format: ""}); err != nil {
+				return nil, err
+			} else {
+				for _, qp := range strings.Split(queryFrag, "&") {
+					rawQueryFragments = append(rawQueryFragments, qp)
+				}
+			}
+
+		}
+
+		if params.AllowDuplicates != nil {
+
+			if queryFrag, err := runtime.StyleParamWithOptions("form", true, "allow_duplicates", *params.AllowDuplicates, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationQuery, Type: "boolean", Format: ""}); err != nil {
+				return nil, err
+			} else {
+				for _, qp := range strings.Split(queryFrag, "&") {
+					rawQueryFragments = append(rawQueryFragments, qp)
+				}
+			}
+
+		}
+
+		if params.DuplicateDays != nil {
+
+			if queryFrag, err := runtime.StyleParamWithOptions("form", true, "duplicate_days", *params.DuplicateDays, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationQuery, Type: "integer", Format: "int64"}); err != nil {
+				return nil, err
+			} else {
+				for _, qp := range strings.Split(queryFrag, "&") {
+					rawQueryFragments = append(rawQueryFragments, qp)
+				}
+			}
+
+		}
+
+		if params.IgnoreBatch != nil {
+
+			if queryFrag, err := runtime.StyleParamWithOptions("form", true, "ignore_batch", *params.IgnoreBatch, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationQuery, Type: "string", Format: ""}); err != nil {
+				return nil, err
+			} else {
+				for _, qp := range strings.Split(queryFrag, "&") {
+					rawQueryFragments = append(rawQueryFragments, qp)
+				}
+			}
+
+		}
+
+		if params.RetryRejected != nil {
+
+			if queryFrag, err := runtime.StyleParamWithOptions("form", true, "retry_rejected", *params.RetryRejected, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationQuery, Type: "boolean", Format: ""}); err != nil {
+				return nil, err
+			} else {
+				for _, qp := range strings.Split(queryFrag, "&") {
+					rawQueryFragments = append(rawQueryFragments, qp)
+				}
+			}
+
+		}
+
+		if params.Withdraw != nil {
+
+			if queryFrag, err := runtime.StyleParamWithOptions("form", true, "withdraw", *params.Withdraw, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationQuery, Type: "boolean", Format: ""}); err != nil {
+				return nil, err
+			} else {
+				for _, qp := range strings.Split(queryFrag, "&") {
+					rawQueryFragments = append(rawQueryFragments, qp)
+				}
+			}
+
+		}
+
+		if params.DryRun != nil {
+
+			if queryFrag, err := runtime.StyleParamWithOptions("form", true, "dry_run", *params.DryRun, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationQuery, Type: "boolean", Format: ""}); err != nil {
+				return nil, err
+			} else {
+				for _, qp := range strings.Split(queryFrag, "&") {
+					rawQueryFragments = append(rawQueryFragments, qp)
+				}
+			}
+
+		}
+
+		if encoded := queryValues.Encode(); encoded != "" {
+			rawQueryFragments = append(rawQueryFragments, encoded)
+		}
+		queryURL.RawQuery = strings.Join(rawQueryFragments, "&")
+	}
+
+	req, err := http.NewRequest(http.MethodPost, queryURL.String(), body)
+	if err != nil {
+		return nil, err
+	}
+
+	req.Header.Add("Content-Type", contentType)
+
+	return req, nil
+}
+
 // NewVerifyProofRequest calls the generic VerifyProof builder with application/json body
 func NewVerifyProofRequest(server string, body VerifyProofJSONRequestBody) (*http.Request, error) {
 	var bodyReader io.Reader
@@ -2138,6 +2395,40 @@ func NewVerifyProofRequestWithBody(server string, contentType string, body io.Re
 	}
 
 	req.Header.Add("Content-Type", contentType)
+
+	return req, nil
+}
+
+// NewCheckRecipientRequest constructs an http.Request for the CheckRecipient method
+func NewCheckRecipientRequest(server string, address Address) (*http.Request, error) {
+	var err error
+
+	var pathParam0 string
+
+	pathParam0, err = runtime.StyleParamWithOptions("simple", false, "address", address, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationPath, Type: "string", Format: ""})
+	if err != nil {
+		return nil, err
+	}
+
+	serverURL, err := url.Parse(server)
+	if err != nil {
+		return nil, err
+	}
+
+	operationPath := "/v1/recipients/" + pathParam0
+	if operationPath[0] == '/' {
+		operationPath = "." + operationPath
+	}
+
+	queryURL, err := serverURL.Parse(operationPath)
+	if err != nil {
+		return nil, err
+	}
+
+	req, err := http.NewRequest(http.MethodGet, queryURL.String(), nil)
+	if err != nil {
+		return nil, err
+	}
 
 	return req, nil
 }
@@ -2379,6 +2670,18 @@ func NewGetStatementRequest(server string, params *GetStatementParams) (*http.Re
 		if params.Balances != nil {
 
 			if queryFrag, err := runtime.StyleParamWithOptions("form", true, "balances", *params.Balances, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationQuery, Type: "boolean", Format: ""}); err != nil {
+				return nil, err
+			} else {
+				for _, qp := range strings.Split(queryFrag, "&") {
+					rawQueryFragments = append(rawQueryFragments, qp)
+				}
+			}
+
+		}
+
+		if params.Format != nil {
+
+			if queryFrag, err := runtime.StyleParamWithOptions("form", true, "format", *params.Format, runtime.StyleParamOptions{ParamLocation: runtime.ParamLocationQuery, Type: "string", Format: ""}); err != nil {
 				return nil, err
 			} else {
 				for _, qp := range strings.Split(queryFrag, "&") {
@@ -2655,6 +2958,15 @@ type ClientWithResponsesInterface interface {
 	// Corresponds with POST /v1/payments/{id}/refunds (the `CreateRefund` operationId).
 	CreateRefundWithResponse(ctx context.Context, id Hash, body CreateRefundJSONRequestBody, reqEditors ...RequestEditorFn) (*CreateRefundResponse, error)
 
+	// PayMessageWithBodyWithResponse Pays each transfer of a pain.001 message once per MsgId, so the request is safe to repeat.
+	//
+	// Each parameter is a flag of nalora pay.
+	//
+	// Takes any type of body and a specified content type, and returns a wrapper object for the known response body format(s).
+	//
+	// Corresponds with POST /v1/payouts (the `PayMessage` operationId).
+	PayMessageWithBodyWithResponse(ctx context.Context, params *PayMessageParams, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*PayMessageResponse, error)
+
 	// VerifyProofWithBodyWithResponse Verifies the proof of a payment between any two accounts. A read token permits it.
 	//
 	// Takes any type of body and a specified content type, and returns a wrapper object for the known response body format(s).
@@ -2668,6 +2980,13 @@ type ClientWithResponsesInterface interface {
 	//
 	// Corresponds with POST /v1/proofs/verify (the `VerifyProof` operationId).
 	VerifyProofWithResponse(ctx context.Context, body VerifyProofJSONRequestBody, reqEditors ...RequestEditorFn) (*VerifyProofResponse, error)
+
+	// CheckRecipientWithResponse Reports whether an address has an account and its shard certifies. With any status but ready, ask the payer before paying.
+	//
+	// Returns a wrapper object for the known response body format(s).
+	//
+	// Corresponds with GET /v1/recipients/{address} (the `CheckRecipient` operationId).
+	CheckRecipientWithResponse(ctx context.Context, address Address, reqEditors ...RequestEditorFn) (*CheckRecipientResponse, error)
 
 	// CreatePaymentRequestWithBodyWithResponse Signs a new request for a payment to this account. Nothing is stored, so keep its link.
 	//
@@ -3743,6 +4062,61 @@ func (r CreateRefundResponse) ContentType() string {
 	return ""
 }
 
+type PayMessageResponse struct {
+	Body         []byte
+	HTTPResponse *http.Response
+	// XML200 the response for an HTTP 200 `application/xml` response
+	XML200 *openapi_types.File
+	// XML202 the response for an HTTP 202 `application/xml` response
+	XML202 *openapi_types.File
+	// JSONDefault the response for an HTTP default `application/json` response
+	JSONDefault *Failure
+}
+
+// GetXML200 returns the response for an HTTP 200 `application/xml` response
+func (r PayMessageResponse) GetXML200() *openapi_types.File {
+	return r.XML200
+}
+
+// GetXML202 returns the response for an HTTP 202 `application/xml` response
+func (r PayMessageResponse) GetXML202() *openapi_types.File {
+	return r.XML202
+}
+
+// GetJSONDefault returns the response for an HTTP default `application/json` response
+func (r PayMessageResponse) GetJSONDefault() *Failure {
+	return r.JSONDefault
+}
+
+// GetBody returns the raw response body bytes
+func (r PayMessageResponse) GetBody() []byte {
+	return r.Body
+}
+
+// Status returns HTTPResponse.Status
+func (r PayMessageResponse) Status() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Status
+	}
+	return http.StatusText(0)
+}
+
+// StatusCode returns HTTPResponse.StatusCode
+func (r PayMessageResponse) StatusCode() int {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.StatusCode
+	}
+	return 0
+}
+
+// ContentType is a convenience method to retrieve the Content-Type value from the HTTP response headers
+func (r PayMessageResponse) ContentType() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Header.Get("Content-Type")
+	}
+	return ""
+}
+
 type VerifyProofResponse struct {
 	Body         []byte
 	HTTPResponse *http.Response
@@ -3785,6 +4159,54 @@ func (r VerifyProofResponse) StatusCode() int {
 
 // ContentType is a convenience method to retrieve the Content-Type value from the HTTP response headers
 func (r VerifyProofResponse) ContentType() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Header.Get("Content-Type")
+	}
+	return ""
+}
+
+type CheckRecipientResponse struct {
+	Body         []byte
+	HTTPResponse *http.Response
+	// JSON200 the response for an HTTP 200 `application/json` response
+	JSON200 *Recipient
+	// JSONDefault the response for an HTTP default `application/json` response
+	JSONDefault *Failure
+}
+
+// GetJSON200 returns the response for an HTTP 200 `application/json` response
+func (r CheckRecipientResponse) GetJSON200() *Recipient {
+	return r.JSON200
+}
+
+// GetJSONDefault returns the response for an HTTP default `application/json` response
+func (r CheckRecipientResponse) GetJSONDefault() *Failure {
+	return r.JSONDefault
+}
+
+// GetBody returns the raw response body bytes
+func (r CheckRecipientResponse) GetBody() []byte {
+	return r.Body
+}
+
+// Status returns HTTPResponse.Status
+func (r CheckRecipientResponse) Status() string {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.Status
+	}
+	return http.StatusText(0)
+}
+
+// StatusCode returns HTTPResponse.StatusCode
+func (r CheckRecipientResponse) StatusCode() int {
+	if r.HTTPResponse != nil {
+		return r.HTTPResponse.StatusCode
+	}
+	return 0
+}
+
+// ContentType is a convenience method to retrieve the Content-Type value from the HTTP response headers
+func (r CheckRecipientResponse) ContentType() string {
 	if r.HTTPResponse != nil {
 		return r.HTTPResponse.Header.Get("Content-Type")
 	}
@@ -3988,6 +4410,8 @@ type GetStatementResponse struct {
 	HTTPResponse *http.Response
 	// JSON200 the response for an HTTP 200 `application/json` response
 	JSON200 *Statement
+	// XML200 the response for an HTTP 200 `application/xml` response
+	XML200 *openapi_types.File
 	// JSONDefault the response for an HTTP default `application/json` response
 	JSONDefault *Failure
 }
@@ -3995,6 +4419,11 @@ type GetStatementResponse struct {
 // GetJSON200 returns the response for an HTTP 200 `application/json` response
 func (r GetStatementResponse) GetJSON200() *Statement {
 	return r.JSON200
+}
+
+// GetXML200 returns the response for an HTTP 200 `application/xml` response
+func (r GetStatementResponse) GetXML200() *openapi_types.File {
+	return r.XML200
 }
 
 // GetJSONDefault returns the response for an HTTP default `application/json` response
@@ -4420,6 +4849,21 @@ func (c *ClientWithResponses) CreateRefundWithResponse(ctx context.Context, id H
 	return ParseCreateRefundResponse(rsp)
 }
 
+// PayMessageWithBodyWithResponse Pays each transfer of a pain.001 message once per MsgId, so the request is safe to repeat.
+//
+// Each parameter is a flag of nalora pay.
+//
+// Takes any type of body and a specified content type, and returns a wrapper object for the known response body format(s).
+//
+// Corresponds with POST /v1/payouts (the `PayMessage` operationId).
+func (c *ClientWithResponses) PayMessageWithBodyWithResponse(ctx context.Context, params *PayMessageParams, contentType string, body io.Reader, reqEditors ...RequestEditorFn) (*PayMessageResponse, error) {
+	rsp, err := c.PayMessageWithBody(ctx, params, contentType, body, reqEditors...)
+	if err != nil {
+		return nil, err
+	}
+	return ParsePayMessageResponse(rsp)
+}
+
 // VerifyProofWithBodyWithResponse Verifies the proof of a payment between any two accounts. A read token permits it.
 //
 // Takes any type of body and a specified content type, and returns a wrapper object for the known response body format(s).
@@ -4444,6 +4888,19 @@ func (c *ClientWithResponses) VerifyProofWithResponse(ctx context.Context, body 
 		return nil, err
 	}
 	return ParseVerifyProofResponse(rsp)
+}
+
+// CheckRecipientWithResponse Reports whether an address has an account and its shard certifies. With any status but ready, ask the payer before paying.
+//
+// Returns a wrapper object for the known response body format(s).
+//
+// Corresponds with GET /v1/recipients/{address} (the `CheckRecipient` operationId).
+func (c *ClientWithResponses) CheckRecipientWithResponse(ctx context.Context, address Address, reqEditors ...RequestEditorFn) (*CheckRecipientResponse, error) {
+	rsp, err := c.CheckRecipient(ctx, address, reqEditors...)
+	if err != nil {
+		return nil, err
+	}
+	return ParseCheckRecipientResponse(rsp)
 }
 
 // CreatePaymentRequestWithBodyWithResponse Signs a new request for a payment to this account. Nothing is stored, so keep its link.
@@ -5279,6 +5736,46 @@ func ParseCreateRefundResponse(rsp *http.Response) (*CreateRefundResponse, error
 	return response, nil
 }
 
+// ParsePayMessageResponse parses an HTTP response from a PayMessageWithResponse call
+func ParsePayMessageResponse(rsp *http.Response) (*PayMessageResponse, error) {
+	bodyBytes, err := io.ReadAll(rsp.Body)
+	defer func() { _ = rsp.Body.Close() }()
+	if err != nil {
+		return nil, err
+	}
+
+	response := &PayMessageResponse{
+		Body:         bodyBytes,
+		HTTPResponse: rsp,
+	}
+
+	switch {
+	case strings.Contains(rsp.Header.Get("Content-Type"), "xml") && rsp.StatusCode == 200:
+		var dest openapi_types.File
+		if err := xml.Unmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.XML200 = &dest
+
+	case strings.Contains(rsp.Header.Get("Content-Type"), "xml") && rsp.StatusCode == 202:
+		var dest openapi_types.File
+		if err := xml.Unmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.XML202 = &dest
+
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && true:
+		var dest Failure
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSONDefault = &dest
+
+	}
+
+	return response, nil
+}
+
 // ParseVerifyProofResponse parses an HTTP response from a VerifyProofWithResponse call
 func ParseVerifyProofResponse(rsp *http.Response) (*VerifyProofResponse, error) {
 	bodyBytes, err := io.ReadAll(rsp.Body)
@@ -5295,6 +5792,39 @@ func ParseVerifyProofResponse(rsp *http.Response) (*VerifyProofResponse, error) 
 	switch {
 	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && rsp.StatusCode == 200:
 		var dest ProvedPayment
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSON200 = &dest
+
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && true:
+		var dest Failure
+		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.JSONDefault = &dest
+
+	}
+
+	return response, nil
+}
+
+// ParseCheckRecipientResponse parses an HTTP response from a CheckRecipientWithResponse call
+func ParseCheckRecipientResponse(rsp *http.Response) (*CheckRecipientResponse, error) {
+	bodyBytes, err := io.ReadAll(rsp.Body)
+	defer func() { _ = rsp.Body.Close() }()
+	if err != nil {
+		return nil, err
+	}
+
+	response := &CheckRecipientResponse{
+		Body:         bodyBytes,
+		HTTPResponse: rsp,
+	}
+
+	switch {
+	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && rsp.StatusCode == 200:
+		var dest Recipient
 		if err := runtime.JSONUnmarshal(bodyBytes, &dest); err != nil {
 			return nil, err
 		}
@@ -5464,6 +5994,13 @@ func ParseGetStatementResponse(rsp *http.Response) (*GetStatementResponse, error
 			return nil, err
 		}
 		response.JSON200 = &dest
+
+	case strings.Contains(rsp.Header.Get("Content-Type"), "xml") && rsp.StatusCode == 200:
+		var dest openapi_types.File
+		if err := xml.Unmarshal(bodyBytes, &dest); err != nil {
+			return nil, err
+		}
+		response.XML200 = &dest
 
 	case strings.Contains(rsp.Header.Get("Content-Type"), "json") && true:
 		var dest Failure

@@ -48,9 +48,9 @@ func (s *server) handleFeed(writer http.ResponseWriter, request *http.Request) e
 	if err != nil {
 		return newInvalidRequestError(errors.New("after: expected the sequence number of an entry"))
 	}
-	hasStatus, err := strconv.ParseBool(cmp.Or(query.Get("status"), "false"))
+	hasStatus, err := parseFlag(query, "status")
 	if err != nil {
-		return newInvalidRequestError(errors.New("status: expected true or false"))
+		return err
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), s.Timeout)
 	defer cancel()

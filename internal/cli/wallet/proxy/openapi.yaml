@@ -220,6 +220,45 @@ paths:
           description: The balance, with the block that proves it.
           content: {application/json: {schema: {$ref: "#/components/schemas/Balance"}}}
         default: {$ref: "#/components/responses/Failure"}
+  /v1/recipients/{address}:
+    get:
+      operationId: checkRecipient
+      summary: Reports whether an address has an account and its shard certifies. With any status but ready, ask the payer before paying.
+      parameters:
+        - {name: address, in: path, required: true, schema: {$ref: "#/components/schemas/Address"}}
+      responses:
+        "200":
+          description: The status. Whether the account exists is a gateway's statement, without a proof.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Recipient"}}}
+        default: {$ref: "#/components/responses/Failure"}
+  /v1/payouts:
+    post:
+      operationId: payMessage
+      summary: Pays each transfer of a pain.001 message once per MsgId, so the request is safe to repeat.
+      description: Each parameter is a flag of nalora pay.
+      parameters:
+        - {name: "yes", in: query, schema: {type: boolean}, description: Consents after the error unready_recipients.}
+        - {name: total, in: query, schema: {$ref: "#/components/schemas/Amount"}, description: Only a message without a CtrlSum needs it.}
+        - {name: max_fee, in: query, schema: {$ref: "#/components/schemas/Amount"}}
+        - {name: omit_long_remittance, in: query, schema: {type: boolean}}
+        - {name: pay_early, in: query, schema: {type: boolean}}
+        - {name: allow_duplicates, in: query, schema: {type: boolean}}
+        - {name: duplicate_days, in: query, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: ignore_batch, in: query, schema: {type: string}, description: IDs of batches with commas between them.}
+        - {name: retry_rejected, in: query, schema: {type: boolean}}
+        - {name: withdraw, in: query, schema: {type: boolean}}
+        - {name: dry_run, in: query, schema: {type: boolean}}
+      requestBody:
+        required: true
+        content: {application/xml: {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: The pain.002 report. Each transfer is settled, rejected or withdrawn.
+          content: {application/xml: {schema: {type: string, format: binary}}}
+        "202":
+          description: The pain.002 report. A transfer has no final result, so repeat the request.
+          content: {application/xml: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Failure"}
   /v1/statement:
     get:
       operationId: getStatement
@@ -227,10 +266,13 @@ paths:
         - {name: from, in: query, schema: {type: string}, description: The inclusive start as a date or an RFC 3339 time.}
         - {name: before, in: query, schema: {type: string}, description: The exclusive end as a date or an RFC 3339 time.}
         - {name: balances, in: query, schema: {type: boolean}, description: Requires the opening and the closing balance.}
+        - {name: format, in: query, schema: {type: string}, description: "json, which is the default, or camt.053"}
       responses:
         "200":
           description: All entries of the period. If they cannot be proved complete, the connection breaks.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Statement"}}}
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Statement"}}
+            application/xml: {schema: {type: string, format: binary}}
         default: {$ref: "#/components/responses/Failure"}
   /v1/feed:
     get:
@@ -577,6 +619,12 @@ components:
         unknown_entry_count: {$ref: "#/components/schemas/Count"}
         opening_balance: {$ref: "#/components/schemas/Amount"}
         closing_balance: {$ref: "#/components/schemas/Amount"}
+    Recipient:
+      type: object
+      required: [address, status]
+      properties:
+        address: {$ref: "#/components/schemas/Address"}
+        status: {type: string, description: "ready, missing, stalled or unchecked"}
     Error:
       type: object
       required: [code, error]

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strconv"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -52,8 +51,8 @@ func (s *server) handleRequestStatus(ctx context.Context, request *http.Request)
 		return 0, nil, err
 	}
 	readStatus := s.requests.GetStatus
-	if shouldWait, err := strconv.ParseBool(cmp.Or(query.Get("wait"), "false")); err != nil {
-		return 0, nil, newInvalidRequestError(errors.New("wait: expected true or false"))
+	if shouldWait, err := parseFlag(query, "wait"); err != nil {
+		return 0, nil, err
 	} else if shouldWait {
 		readStatus = s.requests.AwaitStatus
 	}

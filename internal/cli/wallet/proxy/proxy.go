@@ -14,12 +14,14 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"sync"
 	"time"
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/nalora/nalora/bankfile"
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/sdk/jsonview"
 	"github.com/nalora/nalora/protocol"
@@ -38,7 +40,9 @@ type Config struct {
 	Client  *client.Client
 	Account *client.Account
 	Token   string        // The bearer token that permits every request.
-	Timeout time.Duration // Of a request other than a stream.
+	Timeout time.Duration // Of a request other than a stream. A payout ends after this long without a result.
+	// ReadAccounts returns the current table of IBANs, for each ISO 20022 message.
+	ReadAccounts func() (bankfile.Accounts, error)
 
 	// UpgradedAt is the time by which a proxy of an earlier release had stopped, or the zero time.
 	UpgradedAt time.Time
@@ -68,11 +72,12 @@ type jsonHandler func(context.Context, *http.Request) (status int, body any, err
 
 type server struct {
 	Config
-	slots      chan struct{}
-	proofSlots *semaphore.Weighted
-	credits    creditWaits
-	requests   *client.RequestTracker
-	durations  *prometheus.HistogramVec
+	slots       chan struct{}
+	proofSlots  *semaphore.Weighted
+	payoutMutex sync.Mutex
+	credits     creditWaits
+	requests    *client.RequestTracker
+	durations   *prometheus.HistogramVec
 }
 
 // NewHandler returns the proxy's endpoints.
@@ -114,6 +119,8 @@ func (s *server) buildEndpoints() map[string]endpointHandler {
 		"GET /v1/payments/{id}/refunds":  s.wrapJSONHandler(s.handleRefundList),
 		"GET /v1/payments/{id}/proof":    s.wrapJSONHandler(s.handleProofExport),
 		proofVerificationPattern:         s.wrapJSONHandler(s.handleProofVerification),
+		payoutPattern:                    s.handlePayout,
+		"GET /v1/recipients/{address}":   s.wrapJSONHandler(s.handleRecipient),
 		"GET /v1/tariff":                 s.wrapJSONHandler(s.handleTariff),
 		"GET /v1/balance":                s.wrapJSONHandler(s.handleBalance),
 		"GET /v1/statement":              s.handleStatement,
@@ -166,6 +173,9 @@ func (s *server) admitRequest(writer http.ResponseWriter, request *http.Request,
 		}
 	case request.Method == http.MethodPost && request.Pattern != proofVerificationPattern:
 		return &requestError{status: http.StatusForbidden, code: "read_only", error: errors.New("the token can only read")}
+	}
+	if request.Pattern == payoutPattern { // It has its own slot and size limit.
+		return handle(writer, request)
 	}
 	maxBytes := int64(maxRequestBytes)
 	if request.Pattern == proofVerificationPattern {
@@ -223,6 +233,7 @@ func decodeRequest(request *http.Request, target any) error {
 }
 
 func writeResponse(writer http.ResponseWriter, status int, body any) {
+	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(status)
 	_ = json.NewEncoder(writer).Encode(body) // Fails only if the caller has disconnected.
 }
@@ -235,6 +246,9 @@ var errorCodes = []requestError{
 	{http.StatusBadRequest, "invalid_request", client.ErrInvalidRefund},
 	{http.StatusBadRequest, "invalid_request", client.ErrInvalidAuthorization},
 	{http.StatusBadRequest, "invalid_request", protocol.ErrInvalidAuthorizationID},
+	{http.StatusBadRequest, "invalid_request", bankfile.ErrInvalidInput},
+	{http.StatusConflict, "unready_recipients", bankfile.ErrUnreadyRecipients},
+	{http.StatusConflict, "payout_refused", bankfile.ErrRefused},
 	{http.StatusConflict, "not_releasable", client.ErrNotReleasable},
 	{http.StatusConflict, "request_expired", client.ErrRequestExpired},
 	{http.StatusConflict, "unverified_signer", client.ErrUnverifiedSigner},

@@ -13,9 +13,11 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/nalora/nalora/bankfile"
 	"github.com/nalora/nalora/internal/sdk/jsonview"
 	"github.com/nalora/nalora/internal/sdk/statement"
 	"github.com/nalora/nalora/lightclient"
+	"github.com/nalora/nalora/protocol"
 )
 
 // handleBalance responds with status 503 and the last verified balance if the shard is stalled.
@@ -36,6 +38,21 @@ func (s *server) handleBalance(ctx context.Context, _ *http.Request) (status int
 func (s *server) handleTariff(ctx context.Context, _ *http.Request) (status int, body any, err error) {
 	tariff, err := s.Client.GetTariff(ctx, s.Account.GetAddress().Shard)
 	return http.StatusOK, jsonview.Tariff(tariff), err
+}
+
+func (s *server) handleRecipient(ctx context.Context, request *http.Request) (status int, body any, err error) {
+	address, err := protocol.ParseAddress(request.PathValue("address"))
+	if err == nil {
+		err = address.Shard.Validate(len(s.Client.GetNetwork().Genesis.Shards))
+	}
+	if err != nil {
+		return 0, nil, newInvalidRequestError(err)
+	}
+	statuses, err := s.Client.CheckRecipients(ctx, []protocol.Address{address})
+	if err != nil {
+		return 0, nil, err
+	}
+	return http.StatusOK, map[string]any{"address": address, "status": statuses[0].GetName()}, nil
 }
 
 // streamWriter sends each write at once.
@@ -78,8 +95,18 @@ func parseQuery(request *http.Request, names ...string) (url.Values, error) {
 	return query, nil
 }
 
+func parseFlag(query url.Values, name string) (bool, error) {
+	isSet, err := strconv.ParseBool(cmp.Or(query.Get(name), "false"))
+	if err != nil {
+		return false, newInvalidRequestError(fmt.Errorf("%s: expected true or false", name))
+	}
+	return isSet, nil
+}
+
+var contentTypes = map[statement.Format]string{statement.FormatJSON: "application/json", statement.FormatCamt053: "application/xml"}
+
 func (s *server) handleStatement(writer http.ResponseWriter, request *http.Request) error {
-	query, err := parseQuery(request, "from", "before", "balances")
+	query, err := parseQuery(request, "from", "before", "balances", "format")
 	if err != nil {
 		return err
 	}
@@ -87,14 +114,26 @@ func (s *server) handleStatement(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return newInvalidRequestError(err)
 	}
-	needsBalances, err := strconv.ParseBool(cmp.Or(query.Get("balances"), "false"))
+	needsBalances, err := parseFlag(query, "balances")
 	if err != nil {
-		return newInvalidRequestError(errors.New("balances: expected true or false"))
-	}
-	writeStatement := func(output io.Writer) error {
-		_, err := statement.Write(request.Context(), output, s.Account,
-			statement.Request{Period: period, Format: statement.FormatJSON, NeedsBalances: needsBalances})
 		return err
+	}
+	format := cmp.Or(statement.Format(query.Get("format")), statement.FormatJSON)
+	if contentTypes[format] == "" {
+		return newInvalidRequestError(fmt.Errorf("format is %.20q, expected json or camt.053", format))
+	}
+	writer.Header().Set("Content-Type", contentTypes[format])
+	writeStatement := func(output io.Writer) error {
+		if format == statement.FormatJSON {
+			_, err := statement.Write(request.Context(), output, s.Account,
+				statement.Request{Period: period, Format: format, NeedsBalances: needsBalances})
+			return err
+		}
+		accounts, err := s.ReadAccounts()
+		if err != nil {
+			return err
+		}
+		return bankfile.WriteStatement(request.Context(), s.Account, output, period, accounts)
 	}
 	if !request.ProtoAtLeast(1, 1) {
 		return sendWithLength(writer, writeStatement)
