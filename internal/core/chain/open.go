@@ -129,6 +129,9 @@ func (c *Chain) recoverChain() error {
 	c.signatures.setHeights(stored.unchecked)
 	c.installState(state, &stored.restart)
 	c.resetCheckpoints(&stored.restart, snapshotBytes)
+	if !c.config.isReadOnly {
+		state.ReadBusyAccounts()
+	}
 
 	ids, err := c.checkpoints.ListIDs()
 	if err != nil {

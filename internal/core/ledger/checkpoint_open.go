@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"sync/atomic"
 
 	"github.com/nalora/nalora/internal/core/ledger/accounts"
 	"github.com/nalora/nalora/internal/core/ledger/addressorder"
@@ -23,6 +24,10 @@ import (
 // FooterBytes is the size of the last record of an indexed snapshot or of an increment.
 const FooterBytes = 12
 
+// A shard was busy if its newest increment has modified one in busyPageDivisor pages. Within a few seconds, its reads on demand would then
+// take longer than reading all pages in order.
+const busyPageDivisor = 16
+
 // DecodeFooter returns the position of the first summary record, and whether record is a footer.
 func DecodeFooter(record []byte) (summaryPosition uint64, isFooter bool) {
 	if len(record) != FooterBytes || !hasDomain(record, checkpointio.TagFooter) {
@@ -39,6 +44,9 @@ type CheckpointOpener struct {
 	order     *addressorder.StoredRun
 	pageRoots []commitment.Roots
 	prefixes  []uint64 // Of the accounts that the increments have created.
+	// modifiedPageCount is the number of entries in the newest increment.
+	modifiedPageCount atomic.Int64
+	hasIncrement      bool
 }
 
 // NewCheckpointOpener returns an opener of the state at trustedHeader, given the checkpoint's last manifest.
@@ -87,6 +95,8 @@ func (o *CheckpointOpener) AddIncrementSummary(records [][]byte, coreCount int) 
 			otherRecords = append(otherRecords, record)
 		}
 	}
+	o.hasIncrement = true
+	o.modifiedPageCount.Store(0)
 	errs := make([]error, 1+len(entryRecords))
 	parallel.RunIndexes(coreCount, len(errs), func(index int) {
 		if index > 0 {
@@ -133,6 +143,9 @@ func (d *pageEntryDecoder) Code(c *codec.Codec) {
 			prefetch.Value(&d.pageRoots[entry.PageIndex])
 		}
 		d.table.AddEntries(entries[:count])
+		if d.hasIncrement {
+			d.modifiedPageCount.Add(int64(count))
+		}
 		for position := range count {
 			stored := &d.pageRoots[entries[position].PageIndex]
 			if stored.Accounts = roots[position].Accounts; !roots[position].Links.IsZero() {
@@ -158,5 +171,6 @@ func (o *CheckpointOpener) Finish(coreCount int, shouldReadAll bool) (*State, *P
 	if err != nil {
 		return nil, nil, err
 	}
+	state.wasBusy = busyPageDivisor*int(o.modifiedPageCount.Load()) >= len(o.pageRoots)
 	return state, o.table, nil
 }

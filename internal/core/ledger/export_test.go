@@ -7,3 +7,9 @@ func (s *State) GetResidentWeight() (weight int) {
 	}
 	return weight
 }
+
+// ReadAllAccounts is ReadBusyAccounts for any checkpoint, under a resident limit within which all accounts fit.
+func (s *State) ReadAllAccounts() {
+	s.SetResidentLimit(1 << 30)
+	s.accounts.ReadAllPages(2)
+}

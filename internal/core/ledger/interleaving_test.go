@@ -194,6 +194,9 @@ func (m *interleaving) restartState() {
 		m.tested, b.table, err = opener.Finish(2, m.random.IntN(2) == 0)
 		require.NoError(m.t, err)
 		b.state, b.changes = m.tested, m.tested.TrackChanges()
+		if m.tested.Head().Header.Height%3 != 0 {
+			m.tested.ReadAllAccounts()
+		}
 	}
 	m.configureState()
 }

@@ -70,6 +70,14 @@ func (s *State) IsNonResident(address *protocol.Address) bool {
 	return s.accounts.IsNonResident(address)
 }
 
+// ReadBusyAccounts reads all accounts of a state that has just been opened, if they fit in memory and the checkpoint shows that the shard
+// will soon need most of them. Each page is verified before its first use, or by a Preload. It changes no result.
+func (s *State) ReadBusyAccounts() {
+	if s.wasBusy {
+		s.accounts.ReadAllPages(s.coreCount)
+	}
+}
+
 // NeedsPreload reports whether BeginPreload has accounts to read. That needs a resident limit within which all accounts fit.
 func (s *State) NeedsPreload() bool { return s.accounts.NeedsPreload() }
 

@@ -77,6 +77,7 @@ func (t *Table) evictPages() {
 		if prepared := t.migration.tree; prepared != nil {
 			prepared.SwapNodes(pageIndex, nil)
 		}
+		p.removeUnverified(pageIndex)
 		p.absentCount++
 	}
 }

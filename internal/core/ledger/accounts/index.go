@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/nalora/nalora/internal/core/ledger/hashtable"
+	"github.com/nalora/nalora/internal/core/ledger/paged"
 	"github.com/nalora/nalora/internal/core/ledger/pagestore"
 	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/core/ledger/prefetch"
@@ -26,22 +27,34 @@ type accountIndex struct {
 
 // newAccountIndex indexes the accounts of store on at most coreCount cores.
 func newAccountIndex(store *recordstore.Store, coreCount int) *accountIndex {
+	return buildAccountIndex(store, coreCount, func(_, _ int) {}, func() bool { return false })
+}
+
+// buildAccountIndex is newAccountIndex for records that fillRecords supplies first, in concurrent calls for at most
+// pagestore.MaxBatchPages whole pages. It returns nil once hasFailed holds.
+func buildAccountIndex(store *recordstore.Store, coreCount int, fillRecords func(begin, end int), hasFailed func() bool) *accountIndex {
 	x := &accountIndex{hasher: hashtable.NewHasher()}
 	// The slots are first grouped by partition, so that each partition is in the processor's cache while it is filled.
-	const rangeLength = 1 << 18
+	const rangeLength, batchLength = 1 << 17, pagestore.MaxBatchPages * pageLength
 	groups := make([][indexPartitionCount][]hashtable.Slot, store.Size/rangeLength+1)
 	parallel.RunRanges(coreCount, store.Size, rangeLength, func(begin, end int) {
 		grouped, capacity := &groups[begin/rangeLength], (end-begin)/indexPartitionCount*9/8
-		buffer := make([]hashtable.Slot, indexPartitionCount*capacity)
+		buffer := paged.MakeSlice[hashtable.Slot](indexPartitionCount * capacity)
 		for partition := range grouped {
 			grouped[partition] = buffer[partition*capacity:][:0:capacity]
 		}
-		for index := uint32(max(begin, recordstore.ListHeadIndex+1)); int(index) < end; index++ {
-			hash := x.hashKey(&store.GetRecord(index).KeyHash)
-			_, slotHash := x.getPartition(hash)
-			grouped[hash%indexPartitionCount] = append(grouped[hash%indexPartitionCount], hashtable.Slot{Hash: slotHash, Value: index})
+		for ; begin < end && !hasFailed(); begin += batchLength {
+			fillRecords(begin, min(end, begin+batchLength))
+			for index := uint32(max(begin, recordstore.ListHeadIndex+1)); int(index) < min(end, begin+batchLength); index++ {
+				hash := x.hashKey(&store.GetRecord(index).KeyHash)
+				_, slotHash := x.getPartition(hash)
+				grouped[hash%indexPartitionCount] = append(grouped[hash%indexPartitionCount], hashtable.Slot{Hash: slotHash, Value: index})
+			}
 		}
 	})
+	if hasFailed() {
+		return nil
+	}
 	parallel.RunIndexes(coreCount, indexPartitionCount, func(partition int) {
 		set := hashtable.NewSet(computeCapacity(store.Size, partition), maxLoad)
 		for index := range groups {

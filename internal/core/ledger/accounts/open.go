@@ -65,16 +65,23 @@ type Preload struct {
 	pages   []pagestore.Page
 	batches []*pagestore.Batch
 	isRead  bool
+	// verifiedCount is the number of unverified pages that Install verifies. Read could not: a block can modify them meanwhile.
+	verifiedCount int
 }
 
-// NeedsPreload reports whether the table has absent pages that BeginPreload has not yet returned, and memory for all of them.
+// NeedsPreload reports whether the table has unverified pages, or absent ones that BeginPreload has not yet returned, and memory for
+// all pages.
 func (t *Table) NeedsPreload() bool {
-	return t.pager.absentCount > 0 && int(t.pager.nextPreloadPage) < len(t.Pages) && t.pager.maxResidentCount > 0 &&
+	p := &t.pager
+	return (p.unverifiedCount > 0 || (p.absentCount > 0 && int(p.nextPreloadPage) < len(t.Pages))) && p.maxResidentCount > 0 &&
 		!t.exceedsResidentLimit()
 }
 
 // BeginPreload returns the read of the next absent pages, in at most batchCount batches.
 func (t *Table) BeginPreload(batchCount int) *Preload {
+	if t.pager.unverifiedCount > 0 {
+		return &Preload{table: t, verifiedCount: (batchCount + 1) * verifiedPagesPerCore}
+	}
 	var pageIndexes []uint32
 	for next := &t.pager.nextPreloadPage; int(*next) < len(t.Pages) && len(pageIndexes) < batchCount*pagestore.MaxBatchPages; *next++ {
 		if t.Pages[*next] == nil {
@@ -97,7 +104,9 @@ func (p *Preload) Read() {
 
 // Install follows Read between two blocks. It makes those pages resident that are still absent and unchanged.
 func (p *Preload) Install() {
-	if t := p.table; p.isRead && !t.exceedsResidentLimit() {
+	if t := p.table; p.verifiedCount > 0 {
+		t.verifyNextPages(p.verifiedCount)
+	} else if p.isRead && !t.exceedsResidentLimit() {
 		t.installUnchanged(p.pages)
 	}
 }

@@ -28,6 +28,11 @@ type pager struct {
 	// residentWeight is the sum of the weights of the resident extensions, and peakWeight its highest value so far.
 	residentWeight, peakWeight int
 
+	// unverified holds the pages of ReadAllPages that have not been compared with their roots. None is below nextVerifiedPage.
+	unverified       recordstore.IndexSet
+	unverifiedCount  int
+	nextVerifiedPage uint32
+
 	absentCount      int
 	maxResidentCount int // Zero means no limit.
 	// queue holds the resident pages from 1 to lastQueuedPage, in the order of their eviction.
@@ -84,17 +89,26 @@ func (t *Table) IsNonResident(address *protocol.Address) bool {
 // unless that is nil. It can miss an account, which FindAccount then loads.
 func (t *Table) LoadAccounts(count int, getAddress func(position int) *protocol.Address, isNeeded func(position int) bool) {
 	var unknown []protocol.Address
-	for begin := 0; begin < count && t.pager.absentCount > 0; begin += 2 * prefetch.BatchSize {
+	var unverified []uint32
+	for begin := 0; begin < count && t.pager.hasUnusablePages(); begin += 2 * prefetch.BatchSize {
 		batch := make([]*protocol.Address, 0, 2*prefetch.BatchSize)
 		for position := begin; position < min(count, begin+cap(batch)); position++ {
 			batch = append(batch, getAddress(position))
 		}
 		t.PrefetchSlots(batch)
 		for offset, address := range batch {
-			if t.IsNonResident(address) && (isNeeded == nil || isNeeded(begin+offset)) {
+			if address.Shard != t.Shard {
+				continue
+			}
+			if guess := t.index.guessRecord(t.index.hashKey(&address.KeyHash)); t.isUnverified(guess) {
+				unverified = append(unverified, guess)
+			} else if guess == listHeadIndex && (isNeeded == nil || isNeeded(begin+offset)) {
 				unknown = append(unknown, *address)
 			}
 		}
+	}
+	if len(unverified) > 0 {
+		t.loadRecords(unverified)
 	}
 	if len(unknown) > 0 {
 		t.loadAccounts(unknown)
@@ -120,16 +134,21 @@ func (t *Table) loadAccounts(addresses []protocol.Address) {
 	t.loadRecords(slices.Concat(candidates...))
 }
 
-// loadRecords loads the pages of the records at indexes. Outside a block it can evict any other page.
+// loadRecords loads and verifies the pages of the records at indexes. Outside a block it can evict any other page.
 func (t *Table) loadRecords(indexes []uint32) {
 	if t.block.undo == nil {
 		t.evictPages()
 	}
-	var pageIndexes []uint32
+	var pageIndexes, unverifiedPages []uint32
 	for _, index := range indexes {
 		if t.Pages[index/pageLength] == nil {
 			pageIndexes = append(pageIndexes, index/pageLength)
+		} else if t.isUnverified(index) {
+			unverifiedPages = append(unverifiedPages, index/pageLength)
 		}
+	}
+	if slices.Sort(unverifiedPages); len(unverifiedPages) > 0 {
+		t.verifyResidentPages(slices.Compact(unverifiedPages))
 	}
 	if len(pageIndexes) == 0 {
 		return
@@ -193,17 +212,22 @@ func (t *Table) installPages(pages []pagestore.Page) {
 	defer p.mutex.Unlock()
 	for position := range pages {
 		page := &pages[position]
-		t.Pages[page.Index], t.Extensions[page.Index] = page.Records, page.Extensions
-		p.addResidentWeight(page.Extensions.SumWeights())
+		t.attachPage(page.Index, page.Records, page.Extensions)
 		t.tree.SwapNodes(page.Index, page.Nodes)
-		p.setDelta(page.Index, nil)
-		if page.Index > 0 && page.Index <= p.lastQueuedPage {
-			p.queue = append(p.queue, page.Index)
-		}
 	}
 	t.index.insertPages(&t.Store, pages, p.readerCount)
-	p.absentCount -= len(pages)
 	p.loadedCount += len(pages)
+}
+
+// attachPage makes the absent page at pageIndex resident, without its nodes and its index slots. It needs the pager's mutex.
+func (t *Table) attachPage(pageIndex uint32, records *recordstore.Page, extensions *recordstore.ExtensionPage) {
+	p := &t.pager
+	t.Pages[pageIndex], t.Extensions[pageIndex] = records, extensions
+	p.addResidentWeight(extensions.SumWeights())
+	p.setDelta(pageIndex, nil)
+	if p.absentCount--; pageIndex > 0 && pageIndex <= p.lastQueuedPage {
+		p.queue = append(p.queue, pageIndex)
+	}
 }
 
 // visitSpans calls visit concurrently for each span, on at most coreCount cores. It leaves absent pages absent.
@@ -216,7 +240,7 @@ func (t *Table) visitSpans(coreCount int, visit func(span *recordstore.Store)) {
 		records.Pages, records.Extensions = slices.Clone(t.Pages[begin:end]), slices.Clone(t.Extensions[begin:end])
 		var absentPages []pagestore.Page
 		for offset := range records.Pages {
-			if records.Pages[offset] == nil {
+			if !t.isUsable(uint32(begin + offset)) {
 				buffer.AllocatePages((offset + 1) * pageLength)
 				records.Pages[offset] = buffer.Pages[offset]
 				absentPages = append(absentPages, pagestore.Page{Index: uint32(begin + offset), Records: buffer.Pages[offset]})

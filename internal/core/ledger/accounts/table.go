@@ -75,17 +75,27 @@ func (t *Table) SetGuess(address *protocol.Address, index uint32) { *t.getGuess(
 
 // FindAccount returns the record index of the account at address. It can read the checkpoint.
 func (t *Table) FindAccount(address *protocol.Address) (index uint32, isFound bool) {
-	if guess := *t.getGuess(address); guess != listHeadIndex && int(guess) < t.Size && t.GetRecord(guess).HasKeyHash(&address.KeyHash) {
+	if guess := *t.getGuess(address); guess != listHeadIndex && int(guess) < t.Size && t.GetRecord(guess).HasKeyHash(&address.KeyHash) &&
+		!t.isUnverified(guess) {
 		return guess, address.Shard == t.Shard
 	}
-	index = t.index.findRecord(&t.Store, &address.KeyHash)
-	if index == listHeadIndex && t.pager.absentCount > 0 && address.Shard == t.Shard {
+	index = t.findResident(address)
+	if index == listHeadIndex && t.pager.hasUnusablePages() && address.Shard == t.Shard {
 		if _, isKnown := t.block.missingKeyHashes[address.KeyHash]; !isKnown {
 			t.loadAccounts([]protocol.Address{*address})
-			index = t.index.findRecord(&t.Store, &address.KeyHash)
+			index = t.findResident(address)
 		}
 	}
 	return index, index != listHeadIndex && address.Shard == t.Shard
+}
+
+// findResident returns the index of the resident record with the key hash of address, or listHeadIndex. It verifies that record's page.
+func (t *Table) findResident(address *protocol.Address) uint32 {
+	index := t.index.findRecord(&t.Store, &address.KeyHash)
+	if t.isUnverified(index) {
+		t.verifyResidentPages([]uint32{index / pageLength})
+	}
+	return index
 }
 
 // ReadAccountKeys returns the account at address with only its keys and controls set.
@@ -101,7 +111,7 @@ func (t *Table) ReadAccountKeys(address protocol.Address) protocol.Account {
 // ProveAccount returns the proof of the account at address, or of its absence.
 func (t *Table) ProveAccount(address *protocol.Address) protocol.AccountProof {
 	addressHash := protocol.HashValue(address)
-	if index := t.index.findRecord(&t.Store, &address.KeyHash); index != listHeadIndex && address.Shard == t.Shard && t.HasBlinds() {
+	if index := t.findResident(address); index != listHeadIndex && address.Shard == t.Shard && t.HasBlinds() {
 		return t.tree.ProveAccount(index, &addressHash)
 	}
 	neighbors := t.order.ListNeighbors(&addressHash)

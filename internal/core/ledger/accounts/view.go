@@ -267,7 +267,7 @@ func (v *View) copyResidentPages(copied *recordstore.Store, scope CopyScope) (ba
 		pageIndex := uint32(span*PagesPerSpan) + offset
 		switch recordMask, records := v.GetRecordMask(pageIndex), live.Pages[pageIndex]; {
 		case recordMask == 0:
-		case records != nil:
+		case live.isUsable(pageIndex):
 			for ; scope == CopyRecords && recordMask != 0; recordMask &= recordMask - 1 {
 				copied.Pages[offset][bits.TrailingZeros32(recordMask)] = records[bits.TrailingZeros32(recordMask)]
 			}

@@ -64,12 +64,13 @@ func (t *Table) NewBatch(shard protocol.ShardID, layout protocol.StateLayout, pa
 // reader holds the buffers that batches reuse.
 type reader struct {
 	*Batch
-	contents     [][]byte // Of Batch.extents, where a merged read has supplied it.
-	smallExtents []extentPosition
-	smallContent []byte
-	buffer       []byte
-	group        recordstore.Store // The pages that are hashed together.
-	decoder      extentDecoder
+	contents       [][]byte // Of Batch.extents, where a merged read has supplied it.
+	smallExtents   []extentPosition
+	smallContent   []byte
+	buffer         []byte
+	bufferPosition uint64
+	group          recordstore.Store // The pages that are hashed together.
+	decoder        extentDecoder
 }
 
 // extentPosition is the sort key of the element of Batch.extents at index.
@@ -84,17 +85,26 @@ var readerPool = sync.Pool{New: func() any { return new(reader) }}
 func (b *Batch) MustRead() { checkpointio.AbortOnError(b.storage, b.Read()) }
 
 // Read fills the pages, and verifies the full ones against their roots.
-func (b *Batch) Read() error {
+func (b *Batch) Read() error { return b.readPages(true) }
+
+// ReadUnverified fills the records and extensions of the pages. Each needs VerifyGroup before its use.
+func (b *Batch) ReadUnverified() error { return b.readPages(false) }
+
+func (b *Batch) readPages(shouldVerify bool) error {
 	r := readerPool.Get().(*reader)
 	defer func() { // The pool must not keep the pages alive.
 		r.Batch, r.decoder = nil, extentDecoder{}
 		clear(r.group.Pages[:cap(r.group.Pages)])
 		readerPool.Put(r)
 	}()
-	r.Batch, r.decoder.coder = b, recordstore.Coder{Store: &r.group, HasBlinds: true}
+	r.Batch, r.buffer, r.decoder.coder = b, r.buffer[:0], recordstore.Coder{Store: &r.group, HasBlinds: true}
 	r.readSmallExtents()
 	for pages := range slices.Chunk(b.Pages, commitment.GroupPageCount) {
-		if err := r.readGroup(pages); err != nil {
+		err := r.readGroup(pages)
+		if err == nil && shouldVerify {
+			err = verifyGroup(&r.group, r.layout, pages)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -131,29 +141,74 @@ func (r *reader) readSmallExtents() {
 
 // readRange replaces the content of buffer.
 func (r *reader) readRange(position, byteCount uint64) error {
-	r.buffer = slices.Grow(r.buffer[:0], int(byteCount))[:byteCount]
+	r.buffer, r.bufferPosition = slices.Grow(r.buffer[:0], int(byteCount))[:byteCount], position
 	_, err := r.storage.ReadAt(r.buffer, int64(position))
+	if err != nil {
+		r.buffer = r.buffer[:0]
+	}
 	return err
+}
+
+// readExtent returns the content of the element of extents at index, in buffer. Its read includes the later extents that adjoin it,
+// as those of consecutive pages in a snapshot do.
+func (r *reader) readExtent(index int) (content []byte, err error) {
+	begin, byteCount := r.extents[index].Position, uint64(r.extents[index].CountBytes())
+	if begin < r.bufferPosition || begin+byteCount > r.bufferPosition+uint64(len(r.buffer)) {
+		end := begin + byteCount
+		for next, last := index+1, index; next < min(len(r.extents), last+1+MaxExtentCount) && end-begin < maxMergedBytes; next++ {
+			if r.extents[next].Position == end {
+				end, last = end+uint64(r.extents[next].CountBytes()), next
+			}
+		}
+		if err = r.readRange(begin, end-begin); err != nil && end > begin+byteCount {
+			err = r.readRange(begin, byteCount) // Another extent may be the unreadable one.
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return r.buffer[begin-r.bufferPosition:][:byteCount], nil
 }
 
 func (r *reader) readGroup(pages []Page) error {
 	const pageLength = recordstore.RecordsPerPage
-	var nodes [commitment.GroupPageCount]*merkle.Page
 	group := &r.group
 	group.Shard, group.FirstLeaf, group.Size = r.shard, int(pages[0].Index)*pageLength, 0
 	group.Pages, group.Extensions = group.Pages[:0], group.Extensions[:0]
 	for position := range pages {
 		page := &pages[position]
-		group.Pages, group.Extensions, nodes[position] = append(group.Pages, page.Records), append(group.Extensions, nil), page.Nodes
+		group.Pages, group.Extensions = append(group.Pages, page.Records), append(group.Extensions, nil)
 		group.Size += min(pageLength, r.size-int(page.Index)*pageLength)
 		if err := r.readPage(page, uint32(position*pageLength)); err != nil {
 			return err
 		}
 		page.Extensions = group.Extensions[position]
 	}
+	return nil
+}
+
+// VerifyGroup compares at most commitment.GroupPageCount full pages of shard with their roots in layout, and fills their nodes.
+func VerifyGroup(shard protocol.ShardID, layout protocol.StateLayout, pages []Page) error {
+	const pageLength = recordstore.RecordsPerPage
+	group := &recordstore.Store{
+		Shard: shard, FirstLeaf: int(pages[0].Index) * pageLength, Size: len(pages) * pageLength,
+		Pages: make([]*recordstore.Page, len(pages)), Extensions: make([]*recordstore.ExtensionPage, len(pages)),
+	}
+	for position := range pages {
+		group.Pages[position], group.Extensions[position] = pages[position].Records, pages[position].Extensions
+	}
+	return verifyGroup(group, layout, pages)
+}
+
+// verifyGroup takes the records of pages in group.
+func verifyGroup(group *recordstore.Store, layout protocol.StateLayout, pages []Page) error {
+	var nodes [commitment.GroupPageCount]*merkle.Page
 	var roots [commitment.GroupPageCount]commitment.Roots
-	commitment.Hasher{Store: group, Layout: r.layout}.HashPages(roots[:len(pages)], 0, nodes[:len(pages)])
-	for position := range group.Size / pageLength {
+	for position := range pages {
+		nodes[position] = pages[position].Nodes
+	}
+	commitment.Hasher{Store: group, Layout: layout}.HashPages(roots[:len(pages)], 0, nodes[:len(pages)])
+	for position := range group.Size / recordstore.RecordsPerPage {
 		if page := &pages[position]; roots[position] != page.Roots {
 			return fmt.Errorf("%w: page %d of the accounts has the roots %s, expected %s",
 				checkpointio.ErrInvalidSnapshot, page.Index, roots[position], page.Roots)
@@ -171,10 +226,10 @@ func (r *reader) readPage(page *Page, firstIndex uint32) error {
 			coveredMask |= extent.RecordMask
 		}
 		if encoded == nil {
-			if err := r.readRange(extent.Position, uint64(extent.CountBytes())); err != nil {
+			var err error
+			if encoded, err = r.readExtent(index); err != nil {
 				return err
 			}
-			encoded = r.buffer
 		}
 		if err := r.decoder.decodeExtent(encoded, firstIndex, extent); err != nil {
 			// The error is not wrapped, because damage can look like the encoding of a newer release.

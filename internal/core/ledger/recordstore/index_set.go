@@ -16,6 +16,9 @@ func (s IndexSet) InsertIndex(index uint32) bool {
 	return wasAbsent
 }
 
+// RemoveIndex removes index, which the set must cover.
+func (s IndexSet) RemoveIndex(index uint32) { s[index/64] &^= 1 << (index % 64) }
+
 // ContainsIndex reports whether index is in the set, which need not cover it.
 func (s IndexSet) ContainsIndex(index uint32) bool {
 	return int(index/64) < len(s) && s[index/64]>>(index%64)&1 != 0
