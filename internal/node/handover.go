@@ -11,15 +11,15 @@ const (
 	handoverPollInterval = 10 * time.Millisecond
 )
 
-// extendForHandover returns a context that ends with the cause of ctx. After a plain cancellation it first waits for Role.HandOver.
-func (n *Node) extendForHandover(ctx context.Context, role *Role) (context.Context, context.CancelCauseFunc) {
-	if role.HandOver == nil {
-		return context.WithCancelCause(ctx)
-	}
+// ExtendForHandover returns a context that ends with the cause of ctx. After a plain cancellation it first runs handOver, whose
+// context ends after handoverTimeout.
+func ExtendForHandover(ctx context.Context, handOver func(context.Context)) (context.Context, context.CancelCauseFunc) {
 	extended, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() {
 		if errors.Is(context.Cause(ctx), context.Canceled) {
-			n.waitForHandover(extended, role)
+			limited, cancel := context.WithTimeout(extended, handoverTimeout)
+			defer cancel()
+			handOver(limited)
 		}
 		stop(context.Cause(ctx))
 	})
@@ -27,10 +27,8 @@ func (n *Node) extendForHandover(ctx context.Context, role *Role) (context.Conte
 }
 
 func (n *Node) waitForHandover(ctx context.Context, role *Role) {
-	ctx, cancel := context.WithTimeout(ctx, handoverTimeout)
-	defer cancel()
 	results := make(chan bool, 1) // The loop can run a callback after its Call has timed out.
-	for n.Loop.Call(ctx, func(now time.Time) { results <- role.HandOver(now) }) == nil && !<-results {
+	for role.HandOver != nil && n.Loop.Call(ctx, func(now time.Time) { results <- role.HandOver(now) }) == nil && !<-results {
 		time.Sleep(handoverPollInterval)
 	}
 }

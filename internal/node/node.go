@@ -194,7 +194,7 @@ func (n *Node) OpenDirectory(archive discovery.Archive) (*discovery.Directory, e
 // Run drives role until ctx ends and all background work has finished. It returns the cause that ctx was
 // canceled with, or nil after a plain cancellation. ObserveChain must have been called.
 func (n *Node) Run(ctx context.Context, role Role) error {
-	ctx, stop := n.extendForHandover(ctx, &role)
+	ctx, stop := ExtendForHandover(ctx, func(ctx context.Context) { n.waitForHandover(ctx, &role) })
 	defer stop(nil)
 	component, err := n.installInterceptor(ctx, n.startMonitor(role, stop))
 	if err != nil {

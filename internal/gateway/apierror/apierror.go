@@ -30,6 +30,7 @@ var (
 	ErrTooLarge       = errors.New("request is too large")
 	ErrWrongShard     = errors.New("wrong shard")
 	ErrNotCaughtUp    = errors.New("the gateway is behind the client")
+	ErrStopping       = errors.New("the gateway is stopping; use another")
 	ErrNotFollowing   = errors.New("the gateway has stopped following its shard until its disk accepts writes")
 	ErrPending        = errors.New("no result yet, repeat the request")
 	ErrArchiveSkipped = errors.New("the response needs the archive, and the request has skip_archive")
@@ -55,6 +56,7 @@ var refusalCauses = []struct {
 	{api.ErrRequestMalformed, api.RefusalCode_REFUSAL_CODE_MALFORMED},
 	{ErrWrongShard, api.RefusalCode_REFUSAL_CODE_WRONG_SHARD},
 	{ErrNotCaughtUp, api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP},
+	{ErrStopping, api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP},
 	{ErrNotFollowing, api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP},
 	{follower.ErrUnavailable, api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP},
 	{protocol.ErrInvalidToken, api.RefusalCode_REFUSAL_CODE_INVALID_TOKEN},

@@ -90,7 +90,16 @@ func (e *exchange) startRequest(ctx context.Context, request *api.ExchangeReques
 		}
 	}
 	defer release()
-	startWait := func(waiting *submission.Request, err error) error {
+	startWait := func(count int, isCharged bool, start func(submission.Options) (*submission.Request, error)) error {
+		options := e.numberElements(ctx, request, count, isCharged)
+		waiting, err := start(options)
+		if errors.Is(err, apierror.ErrStopping) { // An error would also end the earlier requests.
+			refusal := e.service.errors.BuildRefusal(err)
+			for index := range uint32(count) {
+				refusal.Indexes = append(refusal.Indexes, index)
+			}
+			return options.SendMessage([]*api.Refusal{refusal}, nil)
+		}
 		if err == nil {
 			holderCount.Add(1)
 			e.waits.Go(func() error { defer release(); return streamOutcomes(ctx, waiting, streamLifetime, nil) })
@@ -99,7 +108,9 @@ func (e *exchange) startRequest(ctx context.Context, request *api.ExchangeReques
 	}
 	submissions := e.service.submissions
 	if len(transactions) > 0 {
-		err = startWait(submissions.Submit(ctx, transactions, e.numberElements(ctx, request, len(transactions), false)))
+		err = startWait(len(transactions), false, func(options submission.Options) (*submission.Request, error) {
+			return submissions.Submit(ctx, transactions, options)
+		})
 	}
 	if err != nil || len(queries) == 0 {
 		return err
@@ -108,7 +119,9 @@ func (e *exchange) startRequest(ctx context.Context, request *api.ExchangeReques
 	if err != nil {
 		return err
 	}
-	return startWait(submissions.WatchCredits(credits, e.numberElements(ctx, request, len(queries), true)))
+	return startWait(len(queries), true, func(options submission.Options) (*submission.Request, error) {
+		return submissions.WatchCredits(credits, options)
+	})
 }
 
 // numberElements returns the options of the stream's next count elements. Anyone can ask for credits, so their responses are charged.

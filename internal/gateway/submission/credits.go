@@ -21,7 +21,7 @@ type creditList struct {
 
 // WatchCredits waits for credits, whose source shards must be other shards of the network.
 func (s *Service) WatchCredits(credits []subscription.Credit, options Options) (*Request, error) {
-	if err := s.config.Finder.CheckFollowing(); err != nil {
+	if err := s.checkAccepting(); err != nil {
 		return nil, err
 	}
 	l := &creditList{Request: s.newRequest(len(credits), options), credits: credits}

@@ -57,9 +57,11 @@ type Request struct {
 	resultBytes     int                    // The charge for results.
 	unexamined      []subscription.Outcome // They wait for a lookup in the receipt store.
 	cold            coldElements
+	isClosed        bool
 }
 
 func (s *Service) newRequest(elementCount int, options Options) Request {
+	s.drain.waitCount.Add(1)
 	return Request{
 		service: s, options: options, source: subscription.NewWithCallback(options.OnOutcomes),
 		isResolved: make([]bool, elementCount), unresolvedCount: elementCount,
@@ -70,6 +72,10 @@ func (s *Service) newRequest(elementCount int, options Options) Request {
 func (r *Request) Close() {
 	r.source.Close()
 	r.elements.stopWaiting()
+	if !r.isClosed {
+		r.isClosed = true
+		r.service.drain.waitCount.Add(-1)
+	}
 }
 
 // IsDone reports whether every element has its response.

@@ -38,6 +38,7 @@ type Service struct {
 	Cadence Cadence // Of all transports.
 
 	config                 Config
+	drain                  drainState
 	results, cachedResults prometheus.Counter
 }
 

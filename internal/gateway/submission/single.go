@@ -82,6 +82,8 @@ func (s *Service) CompleteResult(message *single.Message, destinationEpoch uint6
 
 // FetchMessage waits for the credit. It returns nil if the client must ask the destination.
 func (c *PendingCredit) FetchMessage(ctx context.Context) *single.Message {
+	c.service.drain.waitCount.Add(1)
+	defer c.service.drain.waitCount.Add(-1)
 	proof, err := c.service.config.FetchCredit(ctx, c.debit)
 	if err != nil {
 		return nil

@@ -43,7 +43,7 @@ type transactionList struct {
 // Submit admits the encoded transactions, and sends the refusals of those that are invalid. It waits while the event loop has a
 // backlog of other transactions.
 func (s *Service) Submit(ctx context.Context, encoded [][]byte, options Options) (*Request, error) {
-	if err := cmp.Or(apierror.CheckElementCount("transactions", len(encoded)), s.config.Finder.CheckFollowing()); err != nil {
+	if err := cmp.Or(apierror.CheckElementCount("transactions", len(encoded)), s.checkAccepting()); err != nil {
 		return nil, err
 	}
 	r := &transactionList{Request: s.newRequest(len(encoded), options), client: httplimit.GetClient(ctx)}
