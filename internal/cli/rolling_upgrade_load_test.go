@@ -30,6 +30,8 @@ const (
 	probeInterval    = 10 * time.Millisecond
 	// ordinaryProbeTime is what a sleep of probeInterval and one durable write may take on a machine that is not starved.
 	ordinaryProbeTime = 50 * time.Millisecond
+	// maxStarvationCredit bounds what is subtracted from one wait, because the nodes themselves can starve the probe.
+	maxStarvationCredit = time.Second
 )
 
 type timeSpan struct{ start, end time.Time }
@@ -137,7 +139,7 @@ func (l *upgradeLoad) waitForEarlierTransfers() {
 }
 
 // stopAndCheck requires that every transfer has settled once, and those between running shards in time. A transfer's wait does
-// not include the starvations of the machine, which are none unless other programs saturate it.
+// not include up to maxStarvationCredit of starvations, which are none unless other programs saturate it.
 func (l *upgradeLoad) stopAndCheck() {
 	l.stop()
 	l.tasks.Wait()
@@ -153,9 +155,11 @@ func (l *upgradeLoad) stopAndCheck() {
 		}
 		wait, kind := transfer.end.Sub(transfer.start), map[bool]string{true: "same-shard", false: "cross-shard"}[source == destination]
 		maxRawWait = max(maxRawWait, wait)
+		var starvedTime time.Duration
 		for _, starvation := range l.starvations {
-			wait -= transfer.computeOverlap(starvation)
+			starvedTime += transfer.computeOverlap(starvation)
 		}
+		wait -= min(starvedTime, maxStarvationCredit)
 		waitsByKind[kind] = append(waitsByKind[kind], wait)
 		if wait >= maxTransferWait && !l.t.Failed() {
 			l.t.Errorf("a transfer from shard %d to %d waited %s from %s on", source, destination, wait,
