@@ -88,7 +88,7 @@ func TestStallReleasesNoWaiter(t *testing.T) {
 }
 
 func TestBacklogReleasesNoWaiter(t *testing.T) {
-	const transactionCount, slowBlockInterval = maxWindowCost + 2*mempool.MaxBatchTransactions, 700 * time.Millisecond
+	const transactionCount, slowBlockInterval = baseWindowCost + 2*mempool.MaxBatchTransactions, 700 * time.Millisecond
 	f := newFixture(t)
 	target := f.submitVerified(1, 1, transactionCount)
 	f.advanceTime(0)

@@ -312,7 +312,7 @@ func TestBurstOfOneSenderDoesNotStarveOthers(t *testing.T) {
 }
 
 func TestOrdersFillThePoolAndTheWindowByTheirCost(t *testing.T) {
-	const admittedCount = capacity / 2 / mempool.VerifyingTransactionCost
+	const admittedCount = capacity * (maxWindowCost / baseWindowCost) / 2 / mempool.VerifyingTransactionCost
 	f := newFixture(t)
 	f.holdWindowAtMaximum()
 	orders := make([]*protocol.Transaction, 2*admittedCount)
@@ -336,18 +336,18 @@ func TestOrdersFillThePoolAndTheWindowByTheirCost(t *testing.T) {
 func TestManySendersDoNotStarveABusyOne(t *testing.T) {
 	f := newFixture(t)
 	f.holdWindowAtMaximum()
-	f.requireBusySenderProgress(t, maxWindowCost)
+	f.requireBusySenderProgress(t, maxWindowCost, maxWindowCost)
 }
 
 // Most of the burst stays in the fair queue, where the small senders take every fourth turn.
 func TestManySendersDoNotStarveABusyOneWhileTheWindowGrows(t *testing.T) {
-	newFixture(t).requireBusySenderProgress(t, maxWindowCost*4/3)
+	newFixture(t).requireBusySenderProgress(t, baseWindowCost, baseWindowCost*4/3)
 }
 
-// requireBusySenderProgress permits maxBurstDelay executed transactions for a burst of maxWindowCost that precedes the busy sender.
-func (f *fixture) requireBusySenderProgress(t *testing.T, maxBurstDelay int) {
+// requireBusySenderProgress permits maxBurstDelay executed transactions for a burst of burstCount that precedes the busy sender.
+func (f *fixture) requireBusySenderProgress(t *testing.T, burstCount, maxBurstDelay int) {
 	const blockTransactions, firmCount = mempool.MaxBatchTransactions, 4096
-	f.submitVerified(0, 1, maxWindowCost)
+	f.submitVerified(0, 1, burstCount)
 	f.advanceTime(0)
 	firm, walletCount, executedCount := f.submitVerified(1, 1, firmCount), 0, 0
 	for resolvedCount := 0; resolvedCount < firmCount; resolvedCount += len(firm.TakeOutcomes()) {
@@ -379,7 +379,7 @@ func TestThreefoldOverloadKeepsTheShardBusyInBoundedMemory(t *testing.T) {
 
 func TestUnconsumedBatchesFillThePoolWithinTheValidatorsLimits(t *testing.T) {
 	f := newFixture(t)
-	for sender := range capacity {
+	for sender := 0; sender < f.getCapacity(); sender++ {
 		f.submitVerified(sender, 1, 1)
 		if sender < 2*mempool.MaxGatewayBatches {
 			f.now = f.now.Add(batchTimeout)
@@ -390,7 +390,7 @@ func TestUnconsumedBatchesFillThePoolWithinTheValidatorsLimits(t *testing.T) {
 		}
 	}
 	require.Len(t, f.batches, windowBatches)
-	require.Equal(t, []subscription.Outcome{{Err: ErrFull}}, f.submitVerified(capacity, 1, 1).TakeOutcomes())
+	require.Equal(t, []subscription.Outcome{{Err: ErrFull}}, f.submitVerified(f.getCapacity(), 1, 1).TakeOutcomes())
 }
 
 // Random expiry, conflicts, resubmission, lost batches and snapshots leave no transaction without a result, and leak nothing.
