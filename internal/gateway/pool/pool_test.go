@@ -379,7 +379,8 @@ func TestThreefoldOverloadKeepsTheShardBusyInBoundedMemory(t *testing.T) {
 
 func TestUnconsumedBatchesFillThePoolWithinTheValidatorsLimits(t *testing.T) {
 	f := newFixture(t)
-	for sender := 0; sender < f.getCapacity(); sender++ {
+	f.holdWindowAtMaximum()
+	for sender := range f.getCapacity() {
 		f.submitVerified(sender, 1, 1)
 		if sender < 2*mempool.MaxGatewayBatches {
 			f.now = f.now.Add(batchTimeout)
