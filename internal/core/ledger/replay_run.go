@@ -18,7 +18,27 @@ func (s *State) ReplayStoredRun(blocks []*protocol.Block) ([]*Result, error) {
 	return s.replayRun(blocks, skipVerification)
 }
 
+// verifyParties verifies the pages of all blocks at once. Those of one small block would leave most cores idle.
+func (s *State) verifyParties(blocks []*protocol.Block) {
+	if !s.accounts.HasUnverifiedPages() {
+		return
+	}
+	var addresses []*protocol.Address
+	for _, block := range blocks {
+		for _, transaction := range block.Body.Transactions {
+			addresses = append(addresses, &transaction.Sender, &transaction.Recipient)
+		}
+		for index := range block.Body.Slices {
+			for position := range block.Body.Slices[index].Entries {
+				addresses = append(addresses, &block.Body.Slices[index].Entries[position].Recipient)
+			}
+		}
+	}
+	s.accounts.VerifyAccounts(addresses)
+}
+
 func (s *State) replayRun(blocks []*protocol.Block, verifySlices execution.BatchVerifier) ([]*Result, error) {
+	s.verifyParties(blocks)
 	results := make([]*Result, 0, len(blocks))
 	for index, block := range blocks {
 		var certifiedTree *protocol.Tree

@@ -8,6 +8,7 @@ import (
 	"github.com/nalora/nalora/internal/core/ledger/pagestore"
 	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/core/ledger/recordstore"
+	"github.com/nalora/nalora/protocol"
 )
 
 // A busy shard needs most of its pages within seconds of a restart. Reading them in order takes a fifth of the time of reading them on
@@ -108,6 +109,26 @@ func (t *Table) verifyResidentPages(pageIndexes []uint32) {
 		t.tree.SwapNodes(pages[position].Index, pages[position].Nodes)
 		p.removeUnverified(pages[position].Index)
 	}
+}
+
+// HasUnverifiedPages reports whether VerifyAccounts can have any work.
+func (t *Table) HasUnverifiedPages() bool { return t.pager.unverifiedCount > 0 }
+
+// VerifyAccounts verifies the unverified pages that the accounts at addresses most likely are in.
+func (t *Table) VerifyAccounts(addresses []*protocol.Address) {
+	const addressesPerTask = 1024
+	indexes := make([]uint32, len(addresses))
+	parallel.RunRanges(t.pager.readerCount, len(addresses), addressesPerTask, func(begin, end int) {
+		t.GuessIndexes(indexes[begin:end], addresses[begin:end])
+	})
+	var selected recordstore.IndexSet
+	selected.GrowSet(len(t.Pages))
+	for _, index := range indexes {
+		if t.isUnverified(index) {
+			selected.InsertIndex(index / pageLength)
+		}
+	}
+	t.verifyResidentPages(selected.TakeIndexes(indexes[:0]))
 }
 
 // verifyNextPages verifies at most pageCount unverified pages.

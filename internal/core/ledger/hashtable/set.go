@@ -20,6 +20,7 @@ type Slot struct{ Hash, Value uint32 }
 func NewSet(keyCount, maxLoad int) Set {
 	s := Set{maxLoad: int32(maxLoad)}
 	s.ReserveCapacity(keyCount)
+	s.touchSlots()
 	return s
 }
 
@@ -91,9 +92,20 @@ func (s *Set) ReserveCapacity(keyCount int) {
 	}
 }
 
+// touchSlots writes to new slots. An insertion reads first, which in new memory takes two page faults and a flush of all cores' TLBs.
+func (s *Set) touchSlots() {
+	const slotsPerPage = 512
+	for position := 0; position < len(s.slots); position += slotsPerPage {
+		s.slots[position] = Slot{}
+	}
+}
+
 func (s *Set) resizeSlots(slotCount int) {
 	previous := s.slots
 	s.slots = paged.MakeSlice[Slot](slotCount)
+	if s.keyCount > 0 {
+		s.touchSlots()
+	}
 	for _, moved := range previous {
 		if moved.Hash != 0 {
 			s.slots[s.findPosition(moved.Hash, Slot{})] = moved
