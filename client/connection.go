@@ -27,6 +27,8 @@ const (
 	busyRetryDelay = 500 * time.Millisecond
 	// reuseWindow is the time after a response in which its connection is probably still open.
 	reuseWindow = 15 * time.Second
+	// replyWindow exceeds the time between the polls of a watch.
+	replyWindow = 30 * time.Second
 )
 
 // The methods and status codes of net/http, which the WebAssembly module does not link.
@@ -63,18 +65,22 @@ type httpResponse struct {
 // connection is the API client of one gateway. It implements lightclient.Provider, and verifies nothing.
 type connection struct {
 	transport
-	tickets       *ticketBook
-	watch         atomic.Pointer[stallWatch] // The newest one.
-	resultLatency atomic.Int64               // The time.Duration of the newest single transfer or first read.
-	network       protocol.NetworkID
-	discovery     *discovery
-	confirmedAt   atomic.Int64 // Of the newest response if it announced no newer gateway list, in Unix nanoseconds.
-	clockOffset   clockOffset
-	streamErr     atomic.Pointer[error] // Why the newest result stream failed, until one delivers a result.
-	respondedAt   atomic.Int64          // Of the newest response, in Unix nanoseconds.
-	source        lightclient.Gateway
-	serviceOnce   sync.Once
-	service       api.GatewayServiceClient
+	tickets         *ticketBook
+	watch           atomic.Pointer[stallWatch] // The newest one.
+	offeredTariff   atomic.Pointer[offeredTariff]
+	resultLatency   atomic.Int64 // The time.Duration of the newest single transfer or first read.
+	network         protocol.NetworkID
+	discovery       *discovery
+	confirmedAt     atomic.Int64 // Of the newest response if it announced no newer gateway list, in Unix nanoseconds.
+	clockOffset     clockOffset
+	streamErr       atomic.Pointer[error] // Why the newest result stream failed, until one delivers a result.
+	repliedAt       atomic.Int64          // Of the newest authentic datagram under a ticket, in Unix nanoseconds.
+	queryFailedAt   atomic.Int64          // Of the newest timeout of sendQuery, in Unix nanoseconds.
+	lacksStatements atomic.Bool           // A datagram.Query has failed.
+	respondedAt     atomic.Int64          // Of the newest response, in Unix nanoseconds.
+	source          lightclient.Gateway
+	serviceOnce     sync.Once
+	service         api.GatewayServiceClient
 }
 
 func (c *Client) newConnection(gateway Gateway) *connection {
@@ -107,7 +113,7 @@ func (n *connection) GetOperator() string { return n.gateway.Operator }
 func (n *connection) GetHistory(now time.Time) dispatch.History {
 	return dispatch.History{
 		IsFailing: !n.GetHealth().GetRetryTime().IsZero(), IsConnected: now.Sub(time.Unix(0, n.respondedAt.Load())) < reuseWindow,
-		Latency: time.Duration(n.resultLatency.Load()),
+		HasReplied: now.Sub(time.Unix(0, n.repliedAt.Load())) < replyWindow, Latency: time.Duration(n.resultLatency.Load()),
 	}
 }
 
@@ -188,9 +194,25 @@ func (n *connection) FetchHeader(ctx context.Context) (*protocol.CertifiedHeader
 }
 
 func (n *connection) FetchChain(ctx context.Context, mode protocol.ChainMode, firstEpoch, lastEpoch uint64) (*protocol.Chain, error) {
+	if lastEpoch == firstEpoch+1 {
+		if state, err := n.queryEpoch(ctx, firstEpoch, withChain); err != nil {
+			return nil, err
+		} else if state.resumption != nil {
+			return decodeResponse[protocol.Chain](state.resumption.Chain, nil)
+		}
+	}
 	path := protocol.ChainPath(n.network, n.gateway.Shard, mode, firstEpoch, lastEpoch)
 	return decodeResponse[protocol.Chain](n.fetchPath(ctx, methodGet, path, ""))
 }
+
+// epochContent selects the fields of an epochState. Each value includes the lower ones.
+type epochContent uint8
+
+const (
+	withClosingHash epochContent = iota
+	withChain
+	withTariff
+)
 
 // epochState is a gateway's reply to a datagram about one epoch of its shard. Any field can be missing.
 type epochState struct {
@@ -200,22 +222,37 @@ type epochState struct {
 	tariff      *protocol.TariffProof
 }
 
+// isRoutineChange reports whether the client is so recent that it will probably use a witness's ticket before that expires. One that
+// has slept longer may be one of many, and spares its witnesses their handshakes.
+func (c *Client) isRoutineChange(shard protocol.ShardID, closedEpoch uint64) bool {
+	const maxRoutineEpochs = 7
+	checkpoint, err := c.GetCheckpoint(shard)
+	return err == nil && closedEpoch < checkpoint.Document.Epoch+maxRoutineEpochs
+}
+
 func (n *connection) FetchClosingHash(ctx context.Context, shard protocol.ShardID, epoch uint64) (hash protocol.Hash, err error) {
 	if pushed := n.awaitClosingHash(ctx, shard, epoch); pushed != nil {
 		return *pushed, nil
 	}
-	method := methodGet
-	if shard == n.gateway.Shard {
-		switch state, err := n.queryEpoch(ctx, epoch, false); {
-		case err != nil:
-			return hash, err
-		case state.closingHash != nil:
-			return *state.closingHash, nil
-		case state.isOpen:
-			return hash, lightclient.ErrEpochOpen
-		case n.needsGrant(time.Now()): // The next epoch change then needs no handshake.
-			method = methodPost
-		}
+	var state epochState
+	method, now, isLocal := methodGet, time.Now(), shard == n.gateway.Shard
+	if isLocal && n.needsGrant(now) { // The next epoch change then needs no handshake.
+		method = methodPost
+	}
+	if isLocal && n.HasTicket(now) {
+		state, err = n.queryEpoch(ctx, epoch, withClosingHash)
+	} else if !isLocal || !n.discovery.client.isRoutineChange(shard, epoch) {
+		state, err = n.attestEpoch(ctx, shard, epoch)
+	}
+	switch {
+	case err != nil:
+		return hash, err
+	case state.closingHash != nil:
+		return *state.closingHash, nil
+	case state.isOpen:
+		return hash, lightclient.ErrEpochOpen
+	case ctx.Err() != nil:
+		return hash, context.Cause(ctx)
 	}
 	path := protocol.ClosingHashPath(n.network, shard, epoch)
 	data, err := n.fetchPath(ctx, method, path, protocol.FormatOpenEpoch(n.network, shard, epoch))
@@ -228,6 +265,13 @@ func (n *connection) FetchClosingHash(ctx context.Context, shard protocol.ShardI
 func (n *connection) FetchAccount(
 	ctx context.Context, token *protocol.ReadToken, checkpointHeight, minHeight uint64,
 ) (*protocol.AccountView, error) {
+	if findRecordRead(ctx) == nil {
+		if encoded, err := n.queryAccount(ctx, token, checkpointHeight, minHeight); err != nil {
+			return nil, err
+		} else if len(encoded) > 0 {
+			return decodeResponse[protocol.AccountView](encoded, nil)
+		}
+	}
 	response, err := n.getService().GetAccount(ctx, &api.GetAccountRequest{
 		Token:            codec.Encode(token),
 		CheckpointHeight: checkpointHeight,

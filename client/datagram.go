@@ -18,6 +18,7 @@ import (
 	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/sdk/dispatch"
 	"github.com/nalora/nalora/internal/sdk/exchange"
+	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -25,8 +26,8 @@ import (
 // moveTimeout is the time beyond two round trips in which a gateway must confirm a datagram before it replaces a held HTTPS request.
 const moveTimeout = time.Second
 
-// queryTimeout is the time beyond two round trips after which a query is repeated over HTTPS.
-const queryTimeout = 500 * time.Millisecond
+// watchRetryDelay separates the exchanges of a watch whose gateway has stopped, or has refused it.
+const watchRetryDelay = 4 * time.Second
 
 type dialDatagramFunc = func(ctx context.Context, gateway Gateway, address string) (net.Conn, error)
 
@@ -180,6 +181,7 @@ func (s *datagramSource) readReply() (reply *datagram.Reply, err error) {
 func (s *datagramSource) recordReply(reply *datagram.Reply) {
 	n := s.gateway
 	n.recordGrant(&reply.Grant, true)
+	n.repliedAt.Store(time.Now().UnixNano())
 	n.discovery.recordAnnouncement(n, strconv.FormatUint(reply.ListSequence, 10))
 	n.clockOffset.recordTime(reply.Time.Time(), s.openedAt, time.Now())
 	s.messages = append(s.messages, reply.Messages...)
@@ -215,10 +217,16 @@ func (a *singleAttempt) openDatagrams(ctx context.Context) (messageSource, error
 }
 
 func (a *singleAttempt) buildDatagramRequest() datagram.Request {
-	if a.debit != nil {
-		return datagram.Request{Credit: new(single.NewCreditQuery(a.debit)), IsDeferred: a.IsDeferred}
+	request := datagram.Request{IsDeferred: a.IsDeferred}
+	if checkpoint, err := a.owner.client.GetCheckpoint(a.gateway.gateway.Shard); err == nil {
+		request.NextEpoch = checkpoint.Document.Epoch + 1
 	}
-	return datagram.Request{Transfer: a.buildTransferRequest(), IsDeferred: a.IsDeferred}
+	if a.debit != nil {
+		request.Credit = new(single.NewCreditQuery(a.debit))
+	} else {
+		request.Transfer = a.buildTransferRequest()
+	}
+	return request
 }
 
 // holdByDatagrams follows a verified stall report. It replaces an HTTPS request by an exchange if it can, because a connection that
@@ -226,9 +234,8 @@ func (a *singleAttempt) buildDatagramRequest() datagram.Request {
 func (a *singleAttempt) holdByDatagrams(ctx context.Context, proof *protocol.StallProof, expiresAt time.Time) (isHeld bool) {
 	source, isHeld := a.source.(*datagramSource)
 	if !isHeld && !a.hasTriedDatagrams && a.gateway.HasTicket(time.Now()) {
-		request := a.buildDatagramRequest()
-		request.StalledEpoch, a.hasTriedDatagrams = proof.Epoch+1, true
-		moved, reply, err := a.gateway.openExchange(ctx, request, moveTimeout+2*a.gateway.GetRoundTripTime())
+		a.hasTriedDatagrams = true
+		moved, reply, err := a.gateway.openExchange(ctx, a.buildDatagramRequest(), moveTimeout+2*a.gateway.GetRoundTripTime())
 		if source = moved; err == nil {
 			if reply.Stage == datagram.StageWaiting { // It repeats the report.
 				source.messages = nil
@@ -245,7 +252,8 @@ func (a *singleAttempt) holdByDatagrams(ctx context.Context, proof *protocol.Sta
 	return isHeld
 }
 
-// watchByDatagrams returns nil unless the gateway pushes its notice. It needs a handshake if the client has no ticket.
+// watchByDatagrams returns the notice that the gateway pushes, or nil if it takes no datagrams. It needs a handshake if the client has
+// no ticket.
 func (n *connection) watchByDatagrams(ctx context.Context, watch *stallWatch) *single.Notice {
 	if record := n.tickets.getRecord(n.gateway); !record.hasGrant(time.Now()) && !record.isBlocked(time.Now()) {
 		request := httpRequest{method: methodPost, path: datagram.GrantPath, reportStage: func(dispatch.Stage) {}, closesConnection: true}
@@ -253,48 +261,19 @@ func (n *connection) watchByDatagrams(ctx context.Context, watch *stallWatch) *s
 			_ = response.body.Close() // The grant is in the header.
 		}
 	}
-	if !n.HasTicket(time.Now()) {
-		return nil
-	}
-	source, reply, err := n.openExchange(ctx, datagram.Request{Watch: &datagram.Watch{Epoch: watch.epoch, Height: watch.height}}, 0)
-	if err != nil {
-		return nil
-	}
-	defer source.Close()
-	watch.poll.Store(new(func() { source.update(source.exchange.Poll) }))
-	if reply, err = source.readFinalReply(reply); err != nil {
-		return nil
-	}
-	return reply.Notice
-}
-
-// queryEpoch asks by datagram about epoch. It returns no state without a ticket or a timely reply, and the caller then uses HTTPS.
-// The only error is the gateway's refusal.
-func (n *connection) queryEpoch(ctx context.Context, epoch uint64, withTariff bool) (state epochState, _ error) {
-	if !n.HasTicket(time.Now()) {
-		return state, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout+2*n.GetRoundTripTime())
-	defer cancel()
-	source, reply, err := n.openExchange(ctx, datagram.Request{Watch: &datagram.Watch{Epoch: epoch, WithTariff: withTariff}}, 0)
-	if err == nil {
-		defer source.Close()
-		reply, err = source.readFinalReply(reply)
-	}
-	if err != nil {
-		return state, nil
-	}
-	for message, err := source.ReadMessage(); err == nil; message, err = source.ReadMessage() {
-		if message.Refusal != nil {
-			return state, convertRefusal(message.Refusal)
+	for delay := time.Duration(0); n.HasTicket(time.Now()) && failover.Sleep(ctx, delay); delay = failover.AddJitter(watchRetryDelay) {
+		source, reply, err := n.openExchange(ctx, datagram.Request{Watch: &datagram.Watch{Epoch: watch.epoch, Height: watch.height}}, 0)
+		if err == nil {
+			reply, err = source.readFinalReply(reply)
+			source.Close()
 		}
-		state.tariff, state.resumption = message.Tariff, cmp.Or(state.resumption, message.Resumption)
+		if err == nil && reply.Notice != nil {
+			return reply.Notice
+		} else if errors.Is(err, datagram.ErrRejected) || errors.Is(err, exchange.ErrTimeout) && n.repliedAt.Load() == 0 {
+			break
+		}
 	}
-	if reply.Notice != nil {
-		state.closingHash = reply.Notice.ClosingHash
-		state.isOpen = reply.OpenEpoch == protocol.FormatOpenEpoch(n.network, n.gateway.Shard, epoch)
-	}
-	return state, nil
+	return nil
 }
 
 // readFinalReply returns reply if that ends the exchange of a watch, or else the one that does.

@@ -24,9 +24,19 @@ func (*connection) HasTicket(time.Time) bool { return false }
 
 func (*connection) needsGrant(time.Time) bool { return false }
 
-func (*connection) queryEpoch(context.Context, uint64, bool) (epochState, error) {
+func (*connection) queryEpoch(context.Context, uint64, epochContent) (epochState, error) {
 	return epochState{}, nil
 }
+
+func (*connection) attestEpoch(context.Context, protocol.ShardID, uint64) (epochState, error) {
+	return epochState{}, nil
+}
+
+func (*connection) queryAccount(context.Context, *protocol.ReadToken, uint64, uint64) ([]byte, error) {
+	return nil, nil
+}
+
+func (*connection) attestsNoNewerList(context.Context, *protocol.GatewayList) bool { return false }
 
 func (*connection) recordDatagramFailure(time.Time) {}
 

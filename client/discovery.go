@@ -279,7 +279,7 @@ func (d *discovery) searchList(operatorCount int, isRepeated bool) bool {
 		requestDuration := searchRoundTrips * findShortestRoundTrip(d.client.gateways.Load().all)
 		for limit := min(len(candidates), max(operatorCount, 2*askedCount)); askedCount < limit; askedCount++ {
 			go func(source *connection) {
-				if d.downloadList(ctx, source, searchWitnessTimeout+requestDuration) != nil {
+				if !source.attestsNoNewerList(ctx, initial) && d.downloadList(ctx, source, searchWitnessTimeout+requestDuration) != nil {
 					source = nil
 				}
 				responses <- source

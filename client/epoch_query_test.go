@@ -38,7 +38,7 @@ func TestOnlyAStatementAboutItsOwnNetworkAndShardOpensAnEpoch(t *testing.T) {
 			client.discovery.client = client
 			witness := client.newConnection(Gateway{Shard: 1, URL: "https://gateway.test"})
 			witness.recordGrant(&grant, false)
-			state, err := witness.queryEpoch(t.Context(), 7, false)
+			state, err := witness.queryEpoch(t.Context(), 7, withClosingHash)
 			require.NoError(t, err)
 			require.Equal(t, isOpen, state.isOpen, statement)
 		})

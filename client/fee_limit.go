@@ -73,6 +73,8 @@ func (c *Client) findDefaultFeeLimit(ctx context.Context, start callStart) (uint
 	case isRecent || start.isFeeCurrent || (start.hasFee && start.fee == tariff.Fee) ||
 		(start.hasFeeEpoch && tariff.epoch == start.feeEpoch+1):
 		return min(tariff.Fee, start.fee), nil
+	case tariff.epoch == start.epoch+1: // The call started in one of these two epochs.
+		return min(tariff.Fee, c.findOfferedFee(start.shard, start.epoch)), nil
 	}
 	return 0, nil
 }

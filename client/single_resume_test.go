@@ -8,6 +8,7 @@ import (
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/api/single"
+	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/lightclient"
 )
@@ -93,6 +94,24 @@ func TestStoredFeeOfAnOverdueEpochIsTheLimitIfItsReadOutlastsTheStall(t *testing
 		time.AfterFunc(21*time.Second, func() { n.shards[0].setFaults(nil) })
 		wallet.settlePayment(0)
 	})
+}
+
+func TestFirstContactWhoseWitnessesOutlastTheStallPaysUpToTheFeeOfTheOverdueEpoch(t *testing.T) {
+	for nextFee, expected := range map[uint64]client.Status{1: client.StatusSettled, 2: client.StatusSettled, 3: client.StatusRefused} {
+		runOnNetwork(t, ledgertest.Options{EpochDuration: 2 * time.Minute, Fee: 2}, func(t *testing.T, n *mockNetwork) {
+			n.scheduleFee(nextFee)
+			n.shards[0].stallFor(165 * time.Second)
+			time.Sleep(150 * time.Second)
+			n.shards[0].gateways[2].fault.Store(&gatewayFault{isPaused: true})
+			for _, gateway := range n.shards[1].gateways {
+				gateway.fault.Store(&gatewayFault{isPaused: true})
+			}
+			time.AfterFunc(22*time.Second, func() { n.shards[0].setFaults(nil) })
+			account := openAccount(n.newClient(client.Options{}), n.GetAccount(0, 1))
+			result, _ := account.Pay(t.Context(), client.Payment{Recipient: n.GetAccount(0, 2).Address, Amount: 1})
+			require.Equal(t, expected, result.Status, result.Err)
+		})
+	}
 }
 
 func TestPeerCommitteeThatArrivesWithTheCreditSparesTheRequestsToTheDestination(t *testing.T) {

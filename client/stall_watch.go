@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"sync/atomic"
 	"time"
 
 	"github.com/nalora/nalora/api/single"
@@ -20,15 +19,14 @@ const (
 	minWatchInterval = time.Second
 	// A waiting client asks its witnesses from a time between these before the end of the epoch.
 	minWitnessLead, maxWitnessLead = 2 * time.Minute, 10 * time.Minute
-	// A client that has its result asks for a missing notice again after noticePollDelay, and by another request after noticeTimeout.
-	noticePollDelay, noticeTimeout = 500 * time.Millisecond, 3 * time.Second
+	// A client that has its result asks for a missing notice by another request after these times: a datagram, or a handshake.
+	datagramNoticeTimeout, noticeTimeout = 500 * time.Millisecond, 3 * time.Second
 )
 
 // stallWatch is a request in which a witness reports the end of a stall, and the end of its epoch.
 type stallWatch struct {
 	epoch, height uint64
 	cancel        context.CancelFunc
-	poll          atomic.Pointer[func()] // If it is set, it repeats the request.
 	done          chan struct{}
 	notice        *single.Notice // It is valid once done is closed, and nil after a failure.
 }
@@ -103,11 +101,11 @@ func (n *connection) awaitClosingHash(ctx context.Context, shard protocol.ShardI
 	if watch == nil || shard != n.gateway.Shard || epoch != watch.epoch {
 		return nil
 	}
-	awaitClosed(ctx, watch.done, noticePollDelay)
-	if poll := watch.poll.Load(); poll != nil {
-		(*poll)()
+	timeout := noticeTimeout
+	if n.HasTicket(time.Now()) {
+		timeout = datagramNoticeTimeout
 	}
-	if awaitClosed(ctx, watch.done, noticeTimeout-noticePollDelay) && watch.notice != nil {
+	if awaitClosed(ctx, watch.done, timeout) && watch.notice != nil {
 		return watch.notice.ClosingHash
 	}
 	return nil

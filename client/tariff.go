@@ -24,6 +24,23 @@ type epochTariff struct {
 	isDisputed bool // A refusal suggests that it is outdated.
 }
 
+// offeredTariff is a proof whose certificate under document may be unchecked, and whose epoch may have ended.
+type offeredTariff struct {
+	proof    *protocol.TariffProof
+	document *protocol.StakeDocument
+}
+
+// findOfferedFee returns the fee of epoch if a gateway has proved it, even if no witnesses confirmed that it was current, or else 0.
+func (c *Client) findOfferedFee(shard protocol.ShardID, epoch uint64) uint64 {
+	for _, gateway := range c.getConnections(shard) {
+		if offered := gateway.offeredTariff.Load(); offered != nil && offered.document.Epoch == epoch &&
+			offered.proof.Header.Verify(c.network.ID, offered.document) == nil {
+			return offered.proof.Tariff.Fee
+		}
+	}
+	return 0
+}
+
 // GetTariff returns the verified fee and currency of shard. It reads them once per epoch.
 func (c *Client) GetTariff(ctx context.Context, shard protocol.ShardID) (protocol.Tariff, error) {
 	tariff, err := c.getEpochTariff(ctx, shard)
@@ -63,7 +80,7 @@ func (c *Client) mayHavePassed(shard protocol.ShardID, blockTime protocol.Timest
 func (c *Client) fetchTariff(shard protocol.ShardID, epoch uint64) (*epochTariff, error) {
 	fetchFrom := func(ctx context.Context, source *lightclient.Gateway) (*epochTariff, error) {
 		opened, _ := source.Provider.(*connection)
-		if state, err := opened.queryEpoch(ctx, epoch, true); err != nil {
+		if state, err := opened.queryEpoch(ctx, epoch, withTariff); err != nil {
 			return nil, err
 		} else if c.recordChain(source, state.resumption); state.tariff != nil {
 			return c.acceptTariff(ctx, source, state.tariff)
@@ -86,10 +103,13 @@ func (c *Client) acceptTariff(ctx context.Context, source *lightclient.Gateway, 
 	if err := proof.VerifyInclusion(len(c.shards)); err != nil {
 		return nil, err
 	}
+	header := &proof.Header.Header
+	if trusted, err := c.GetCheckpoint(source.Shard); err == nil && header.Epoch == trusted.Document.Epoch && !header.IsClosing() {
+		source.Provider.(*connection).offeredTariff.Store(&offeredTariff{proof, &trusted.Document})
+	}
 	if err := c.verifier.VerifyHeader(ctx, source, &proof.Header); err != nil {
 		return nil, err
 	}
-	header := &proof.Header.Header
 	tariff := &epochTariff{Tariff: proof.Tariff, epoch: header.Epoch, beganBy: header.Time, readAt: time.Now()}
 	if header.IsClosing() {
 		tariff.epoch++

@@ -25,6 +25,12 @@ type Provider interface {
 	FetchPeerCommittee(ctx context.Context, peer protocol.ShardID) (*protocol.PeerCommitteeProof, error)
 }
 
+// TipProvider is an optional extension of Provider, for a gateway that can state its newest header more cheaply than it proves an account.
+type TipProvider interface {
+	// FetchTip returns the gateway's own statement, or the height 0.
+	FetchTip(ctx context.Context) (height uint64, headerHash protocol.Hash)
+}
+
 // Gateway is a source of data and a witness. Its fields come from the application's configuration
 // or from a list that the union has signed, never from a server's claim or from the chain.
 type Gateway struct {

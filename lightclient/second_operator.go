@@ -31,13 +31,16 @@ func (c *Client) queryTwoOperators(ctx context.Context, shard *shardState, token
 	secondCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var once sync.Once
-	views := make(chan unverifiedView, 1)
+	views, headers := make(chan unverifiedView, 1), make(chan *protocol.Header, 1)
 	balance, err := c.queryBalance(ctx, shard, token, func(source *Gateway) {
-		once.Do(func() { go func() { views <- shard.fetchFromOtherOperator(secondCtx, source.Operator, token) }() })
+		once.Do(func() {
+			go func() { views <- shard.fetchFromOtherOperator(secondCtx, source.Operator, token, headers) }()
+		})
 	})
 	if err != nil {
 		return nil, err
 	}
+	headers <- &balance.Header
 	// Another header of the same height is evidence of a fork.
 	view := <-views
 	if view.AccountView != nil && view.Header.Header.Height >= balance.Header.Height && view.Header.Header != balance.Header {
@@ -59,25 +62,49 @@ func (c *Client) queryTwoOperators(ctx context.Context, shard *shardState, token
 	return balance, nil
 }
 
-// fetchFromOtherOperator returns the first view from a gateway of the shard that operator does not run, or the zero value if none
-// responds within Config.HedgeDelay.
-func (s *shardState) fetchFromOtherOperator(ctx context.Context, operator string, token *protocol.ReadToken) unverifiedView {
+// hasNoOtherTip reports whether source states that it has neither a higher header than the one from headers, nor another of its height.
+func hasNoOtherTip(ctx context.Context, source *Gateway, headers <-chan *protocol.Header) bool {
+	provider, isSupported := source.Provider.(TipProvider)
+	if !isSupported {
+		return false
+	}
+	height, headerHash := provider.FetchTip(ctx)
+	if height == 0 {
+		return false
+	}
+	select {
+	case header := <-headers:
+		return height < header.Height || headerHash == protocol.HashValue(header)
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// fetchFromOtherOperator returns the first view from a gateway of the shard that operator does not run. It returns the zero value if
+// none responds within Config.HedgeDelay, or if the view could not be newer than the header of the first read, which headers brings.
+func (s *shardState) fetchFromOtherOperator(
+	ctx context.Context, operator string, token *protocol.ReadToken, headers <-chan *protocol.Header,
+) unverifiedView {
+	others := failover.OrderEndpoints(slices.DeleteFunc(slices.Clone(s.client.gateways.Load().byShard[s.id]),
+		func(gateway *Gateway) bool { return gateway.Operator == operator }))
+	if len(others) > 0 && hasNoOtherTip(ctx, others[0], headers) || ctx.Err() != nil {
+		return unverifiedView{}
+	}
 	timedCtx, cancel := context.WithTimeout(ctx, s.config.HedgeDelay)
 	defer cancel()
 	var asked atomic.Pointer[Gateway]
 	checkpoint := s.getCheckpoint()
-	others := slices.DeleteFunc(slices.Clone(s.client.gateways.Load().byShard[s.id]), func(gateway *Gateway) bool {
-		return gateway.Operator == operator
-	})
-	view, err := failover.Plan[*Gateway, unverifiedView]{
-		Endpoints:  others,
+	var view unverifiedView
+	err := failover.Plan[*Gateway, unverifiedView]{
+		Endpoints: others, RequiredCount: 1,
 		HedgeDelay: s.config.QueryTimeout, // Only a failure adds a request, because slow gateways are probably overloaded.
 		SendRequest: func(ctx context.Context, source *Gateway) (unverifiedView, error) {
 			asked.Store(source)
 			view, err := source.Provider.FetchAccount(ctx, token, checkpoint.Height, 0)
 			return unverifiedView{view, source, checkpoint}, err
 		},
-	}.RequestFirst(timedCtx)
+		AcceptResponse: func(_ *Gateway, first unverifiedView) error { view = first; return nil },
+	}.Gather(timedCtx)
 	// Plan blames no gateway for the end of its context, so the caller's next request could wait for the same one.
 	if source := asked.Load(); err != nil && source != nil && timedCtx.Err() != nil && ctx.Err() == nil {
 		source.GetHealth().RecordFailure(time.Now(), err)

@@ -214,7 +214,7 @@ func (q *witnessQuery) listWitnesses(gateways []*Gateway) (witnesses []*Gateway,
 			witnesses = append(witnesses, gateway)
 		case gateway.Shard == q.shard.id:
 			local = append(local, gateway)
-		default:
+		case q.claimKnown != nil: // Only a gateway of the shard can confirm that its epoch is open.
 			foreign = append(foreign, gateway)
 		}
 	}
@@ -282,6 +282,8 @@ func (q *witnessQuery) askWitness(ctx context.Context, witness *Gateway) (*proto
 	} else {
 		q.shard.reachedWitnesses.Delete(witness)
 	}
+	// A witness whose history ends in the trusted epoch has nothing to prove.
+	isInformed = isInformed && (!errors.Is(err, ErrEpochOpen) || q.epoch != q.trusted.Epoch)
 	q.examinations.Go(func() {
 		if isInformed && (err != nil || !q.isClaimed(hash)) {
 			q.examineWitness(witness, hash != nil)

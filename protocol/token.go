@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/protocol/codec"
+	"github.com/nalora/nalora/protocol/signature"
 )
 
 // The longest remaining lifetimes that a gateway accepts.
@@ -19,6 +21,8 @@ const (
 
 // ErrInvalidToken is wrapped by every error of a read token.
 var ErrInvalidToken = errors.New("invalid read token")
+
+var errTokenSignature = fmt.Errorf("%w: %w", ErrInvalidToken, ErrInvalidSignature)
 
 var (
 	tagToken      = codec.Tag{Domain: "RT", Version: 1}
@@ -160,6 +164,29 @@ func (t *ReadToken) UnmarshalText(text []byte) error { return decodeBase64(text,
 
 // Verify checks everything that does not depend on the ledger's state. CheckKey must also pass.
 func (t *ReadToken) Verify(network NetworkID, now time.Time, scope Scope) error {
+	err := t.verifyExceptSignature(network, now, scope)
+	if err == nil && !t.Key.Verify(t.EncodeContent(), &t.Signature) {
+		err = errTokenSignature
+	}
+	return err
+}
+
+// VerifyTokens returns the result of Verify for each of tokens. It checks their signatures as one batch.
+func VerifyTokens(tokens []*ReadToken, network NetworkID, now time.Time, scope Scope) []error {
+	results, items := make([]error, len(tokens)), make([]signature.Item, len(tokens))
+	for index, token := range tokens {
+		results[index] = token.verifyExceptSignature(network, now, scope)
+		items[index] = signature.Item{
+			PublicKey: (*[32]byte)(&token.Key), Signature: (*[64]byte)(&token.Signature), Message: token.EncodeContent(),
+		}
+	}
+	for _, index := range signature.FindInvalid(items) {
+		results[index] = cmp.Or(results[index], errTokenSignature)
+	}
+	return results
+}
+
+func (t *ReadToken) verifyExceptSignature(network NetworkID, now time.Time, scope Scope) error {
 	if err := t.checkAccess(network, now, scope, MaxTokenLifetime); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidToken, err)
 	}
@@ -173,9 +200,6 @@ func (t *ReadToken) Verify(network NetworkID, now time.Time, scope Scope) error 
 		if !delegation.Key.Verify(delegation.EncodeContent(), &delegation.Signature) {
 			return fmt.Errorf("%w: delegation: %w", ErrInvalidToken, ErrInvalidSignature)
 		}
-	}
-	if !t.Key.Verify(t.EncodeContent(), &t.Signature) {
-		return fmt.Errorf("%w: %w", ErrInvalidToken, ErrInvalidSignature)
 	}
 	return nil
 }

@@ -16,4 +16,8 @@
 //   - A gateway keeps an exchange until it can push the result. A rising counter keeps a replay from redirecting that push.
 //   - A reply can exceed its request. As in QUIC (RFC 9000, section 8), an address gets at most three times the bytes that it has sent
 //     until it has echoed a token.
+//
+// A client without a ticket can send a Query, whose response is public. As in Roughtime, the gateway signs one hash tree of its
+// statements to many queries, each with its nonce. It signs with the key of its TLS certificate, so the client trusts a Statement
+// exactly as it trusts an HTTPS response.
 package datagram

@@ -66,8 +66,8 @@ func ParseGrant(header string) (*Grant, error) {
 // AddressToken proves that its client receives what is sent to an address.
 type AddressToken [16]byte
 
-// Request is the content of a request datagram. It has exactly one of Transfer, Credit and Watch, which stay the same within an
-// exchange. A client repeats it until the last Reply.
+// Request is the content of a request datagram. It has exactly one of Transfer, Credit, Watch and Account, which stay the same
+// within an exchange. A client repeats it until the last Reply.
 type Request struct {
 	Counter      uint64       // It starts at 1, and rises with each datagram of the exchange.
 	AddressToken AddressToken // From the newest Reply, or zero.
@@ -75,12 +75,13 @@ type Request struct {
 	HasResult bool
 	// IsDeferred means that a gateway has refused this transfer as overloaded. A gateway with a backlog serves other requests first.
 	IsDeferred bool
-	// StalledEpoch is one more than the epoch of the newest stall report, or 0. A single.Resumption precedes a result from a later epoch.
-	StalledEpoch uint64
+	// NextEpoch is one more than the epoch that the client trusts, or 0. Once it has begun, a single.Resumption precedes the result.
+	NextEpoch uint64
 
 	Transfer *single.TransferRequest
 	Credit   *single.CreditQuery
 	Watch    *Watch
+	Account  *AccountQuery
 }
 
 // Code implements codec.Value.
@@ -90,33 +91,48 @@ func (r *Request) Code(c *codec.Codec) {
 	c.Fixed(r.AddressToken[:])
 	c.Bool(&r.HasResult)
 	c.Bool(&r.IsDeferred)
-	c.Varint(&r.StalledEpoch)
+	c.Varint(&r.NextEpoch)
 	codec.Optional(c, &r.Transfer, (*single.TransferRequest).Code)
 	codec.Optional(c, &r.Credit, (*single.CreditQuery).Code)
 	codec.Optional(c, &r.Watch, (*Watch).Code)
+	codec.Optional(c, &r.Account, (*AccountQuery).Code)
 	kindCount := 0
-	for _, isSet := range [...]bool{r.Transfer != nil, r.Credit != nil, r.Watch != nil} {
+	for _, isSet := range [...]bool{r.Transfer != nil, r.Credit != nil, r.Watch != nil, r.Account != nil} {
 		if isSet {
 			kindCount++
 		}
 	}
 	if c.IsDecoding() && kindCount != 1 {
-		c.Failf("the request has %d of a transfer, a credit and a watch, expected 1", kindCount)
+		c.Failf("the request has %d of a transfer, a credit, a watch and an account, expected 1", kindCount)
 	}
 }
 
 // Watch asks a witness for a Notice at the end of the stall at Height of Epoch. With the Height 0 it asks for one at once.
 type Watch struct {
 	Epoch, Height uint64
-	// WithTariff asks for a last message with the tariff, after a single.Resumption if Epoch has closed recently.
-	WithTariff bool
+	// WithChain asks for a single.Resumption if Epoch has closed recently, and WithTariff for a last message with the tariff.
+	WithChain, WithTariff bool
 }
 
 // Code implements codec.Value.
 func (w *Watch) Code(c *codec.Codec) {
 	c.Varint(&w.Epoch)
 	c.Varint(&w.Height)
+	c.Bool(&w.WithChain)
 	c.Bool(&w.WithTariff)
+}
+
+// AccountQuery has the fields of an api.GetAccountRequest. Its Reply has an AccountView, or one message with a refusal.
+type AccountQuery struct {
+	Token                       protocol.ReadToken
+	CheckpointHeight, MinHeight uint64
+}
+
+// Code implements codec.Value.
+func (q *AccountQuery) Code(c *codec.Codec) {
+	q.Token.Code(c)
+	c.Varint(&q.CheckpointHeight)
+	c.Varint(&q.MinHeight)
 }
 
 // Notice is the reply to a Watch.
@@ -151,7 +167,8 @@ type Reply struct {
 	Notice       *Notice
 	// OpenEpoch accompanies a Notice if the watched epoch is the gateway's current one. It is the result of protocol.FormatOpenEpoch,
 	// because a ticket does not show which network and shard its gateway serves.
-	OpenEpoch string
+	OpenEpoch   string
+	AccountView []byte // The encoding of a protocol.AccountView.
 }
 
 // Code implements codec.Value.
@@ -168,4 +185,5 @@ func (r *Reply) Code(c *codec.Codec) {
 	codec.List(c, &r.Messages, maxReplyMessages, func(message *[]byte, c *codec.Codec) { c.Bytes(message, MaxReplyBytes) })
 	codec.Optional(c, &r.Notice, (*Notice).Code)
 	c.String(&r.OpenEpoch, maxStatementBytes)
+	c.Bytes(&r.AccountView, MaxReplyBytes)
 }

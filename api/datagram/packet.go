@@ -43,6 +43,8 @@ const (
 	typeRequest = 0xd1 + iota
 	typeReply
 	typeRejection
+	typeQuery
+	typeAttestation
 )
 
 var (

@@ -18,7 +18,7 @@ var (
 	testGrant = Grant{Keys: Keys{Request: Key{1}, Reply: Key{2}}, Ticket: bytes.Repeat([]byte{7}, 120), Port: 7402}
 	requests  = []*Request{
 		{Counter: 1, Transfer: &single.TransferRequest{Transaction: bytes.Repeat([]byte("secret"), 40), DestinationEpoch: 3}},
-		{Counter: 2, AddressToken: AddressToken{9}, HasResult: true, StalledEpoch: 4, Credit: &single.CreditQuery{Source: 1}},
+		{Counter: 2, AddressToken: AddressToken{9}, HasResult: true, NextEpoch: 4, Credit: &single.CreditQuery{Source: 1}},
 		{Counter: 3, Watch: &Watch{Epoch: 5, Height: 6}},
 	}
 )

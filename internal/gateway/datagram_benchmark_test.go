@@ -149,7 +149,7 @@ func (f *phoneFleet) runExchange(ctx context.Context, request datagram.Request) 
 		}
 		hasNewToken := reply.NeedsToken && reply.AddressToken != request.AddressToken
 		if unansweredCount, request.AddressToken = 0, reply.AddressToken; message.Stall != nil {
-			request.StalledEpoch = message.Stall.Epoch + 1
+			request.NextEpoch = message.Stall.Epoch + 1
 		}
 		switch {
 		case message.Refusal != nil && message.Refusal.RetryAfterMillis > 0:

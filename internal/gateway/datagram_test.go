@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,6 +38,7 @@ type wallet struct {
 	// wrapSocket, if it is set, is the wallet's network for datagrams.
 	wrapSocket               func(dial func() (net.Conn, error)) (net.Conn, error)
 	dialCount, exchangeCount atomic.Int64
+	tlsConfig                *tls.Config
 }
 
 // newWallet returns a wallet that knows only gateways, each as another operator's.
@@ -51,12 +54,11 @@ func (c *cluster) newWallet(gateways ...*devnet.Node) *wallet {
 	return &wallet{cluster: c, network: network, store: client.NewFileStore(c.t.TempDir())}
 }
 
-// settle pays the account at recipientIndex, and returns the number of TCP connections and of exchanges that this took.
-func (w *wallet) settle(recipientIndex int) (dialCount, exchangeCount int64) {
+func (w *wallet) openAccount() (*client.Client, *client.Account) {
 	w.dialCount.Store(0)
 	w.exchangeCount.Store(0)
 	phone, err := client.New(w.network, client.Options{
-		Checkpoints: w.store,
+		Checkpoints: w.store, TLSConfig: w.tlsConfig,
 		DialGateway: func(ctx context.Context, _ client.Gateway, address string) (net.Conn, error) {
 			w.dialCount.Add(1)
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -71,10 +73,25 @@ func (w *wallet) settle(recipientIndex int) (dialCount, exchangeCount int64) {
 		},
 	})
 	require.NoError(w.t, err)
-	defer phone.Close()
 	key, address := w.Spec.DeriveAccount(0)
+	return phone, phone.OpenAccount(client.AccountConfig{Address: address, Signer: client.NewKeySigner(key)})
+}
+
+// readBalance returns the number of TCP connections that it took.
+func (w *wallet) readBalance() (dialCount int64) {
+	phone, account := w.openAccount()
+	defer phone.Close()
+	balance, err := account.GetBalance(w.ctx)
+	require.NoError(w.t, err)
+	require.Positive(w.t, balance.Account.Balance)
+	return w.dialCount.Load()
+}
+
+// settle pays the account at recipientIndex, and returns the number of TCP connections and of exchanges that this took.
+func (w *wallet) settle(recipientIndex int) (dialCount, exchangeCount int64) {
+	phone, account := w.openAccount()
+	defer phone.Close()
 	_, recipient := w.Spec.DeriveAccount(recipientIndex)
-	account := phone.OpenAccount(client.AccountConfig{Address: address, Signer: client.NewKeySigner(key)})
 	result, err := account.Pay(w.ctx, client.Payment{Recipient: recipient, Amount: 5})
 	assert.NoError(w.t, err)
 	assert.Equal(w.t, client.StatusSettled, result.Status)
@@ -302,6 +319,51 @@ func TestEpochChangeCostsAReturningWalletNoConnection(t *testing.T) {
 	}
 }
 
+func TestReturningWalletReadsItsBalanceWithoutAConnection(t *testing.T) {
+	c := newCluster(t, func(*cluster) {})
+	c.startNodes(c.gateways[0])
+	w := c.newWallet(c.gateways[0])
+	require.Positive(t, w.readBalance())
+	for w.readBalance() > 0 { // On a busy machine a read can fall back to HTTPS.
+		require.NoError(t, c.ctx.Err())
+	}
+}
+
+func TestWakingWalletNeedsOneConnectionOrNoUDP(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("a local gateway's UDP port equals that of its URL only on Linux")
+	}
+	t.Parallel()
+	const epochDuration = time.Second
+	tlsConfig := &tls.Config{}
+	c := startClusterWithEpochs(t, 2*testTimeout, 4, epochDuration, func(c *cluster) {
+		for _, node := range c.gateways {
+			tlsConfig.RootCAs = writeCertificate(t, &node.Config.Gateway)
+		}
+	})
+	c.startNodes(c.gateways...)
+	var listed []client.Gateway
+	for _, node := range c.gateways {
+		listed = append(listed, client.Gateway{URL: node.APIURL(), Operator: node.Name})
+	}
+	network, err := client.NewNetwork(c.Genesis, listed)
+	require.NoError(t, err)
+	time.Sleep(10 * epochDuration) // A wallet that is fewer epochs behind gets its witnesses' tickets.
+	w := &wallet{cluster: c, network: network, tlsConfig: tlsConfig}
+	wake := func() (dialCount int64) {
+		w.store = client.NewFileStore(t.TempDir())
+		return w.readBalance()
+	}
+	for wake() > 1 { // A witness can lag, lead or be slow.
+		require.NoError(t, c.ctx.Err())
+	}
+	w.wrapSocket = func(dial func() (net.Conn, error)) (net.Conn, error) {
+		socket, err := dial()
+		return silentSocket{socket}, err
+	}
+	require.GreaterOrEqual(t, wake(), int64(len(c.gateways)))
+}
+
 func (c *cluster) hasWaitingDatagrams(node *devnet.Node) bool {
 	request, _ := http.NewRequestWithContext(c.ctx, http.MethodGet, node.AdminURL()+"/metrics", nil) // The URL is valid.
 	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
@@ -310,5 +372,5 @@ func (c *cluster) hasWaitingDatagrams(node *devnet.Node) bool {
 	}
 	defer response.Body.Close()
 	text, _ := io.ReadAll(response.Body)
-	return regexp.MustCompile(`(?m)^nalora_gateway_waiting_datagrams [1-9]`).Match(text)
+	return regexp.MustCompile(`(?m)^nalora_gateway_waiting_requests [1-9]`).Match(text)
 }

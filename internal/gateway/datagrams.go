@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// maxTableBytes holds a full pool of transfers, and two watches of other gateways' clients for each.
-	maxTableBytes = 256 << 20
 	// ticketKeysName is the file of the ticket.Keyring in the data directory.
 	ticketKeysName = "ticket-keys"
 	// keyErrorInterval spaces the warnings about a keyring that cannot be saved.
@@ -41,10 +39,12 @@ func listenDatagrams(
 	if settings.Keyring, err = ticket.Open(time.Now(), filepath.Join(process.Config.DataDirectory, ticketKeysName)); err != nil {
 		settings.OnError(err)
 	}
+	if apiServer.certificates != nil {
+		settings.GetCertificate = apiServer.certificates.GetCurrent
+	}
 	settings.Shard, settings.Limiter = handlers, apiServer.limiter
-	settings.Submissions, settings.Errors = handlers.GetSubmissions()
+	settings.Submissions, settings.Table, settings.Errors = handlers.GetSubmissions()
 	settings.AnnouncesPort, settings.CoreCount, settings.Registerer = address != "", process.ComputeWorkers, process.Metrics
-	settings.TableBytes = int64(scaleByMemoryLimit(maxTableBytes))
 	server, err := datagramserver.Listen(ctx, cmp.Or(address, apiServer.listener.Addr().String()), settings)
 	if err != nil {
 		return nil, fmt.Errorf(`key "gateway.datagram_listen": %w`, err)

@@ -142,6 +142,10 @@ func (r *reader) startRequests(hasUnread bool) (handledCount int) {
 // handlePacket adds packet to the backlog if it is an authentic request, and no replay. It overwrites packet.
 func (r *reader) handlePacket(now time.Time, packet []byte, from path) {
 	s := r.server
+	if query, isQuery := datagram.ParseQuery(packet); isQuery {
+		s.enqueueQuery(now, &query, from)
+		return
+	}
 	sealed, err := datagram.ParseRequest(packet)
 	if err != nil {
 		s.invalidCount.Inc()
@@ -181,10 +185,16 @@ func (s *Server) startArrival(now time.Time, next *arrival) (isNew bool) {
 	candidate := &exchange{
 		server: s, key: computeExchangeKey(&next.id, &next.keys), id: next.id, replyKey: next.keys.Reply, session: next.session,
 	}
-	candidate.mutex.Lock()
-	defer candidate.mutex.Unlock()
+	if next.Account != nil {
+		s.newCount.Inc()
+		candidate.acceptRequest(now, next.from, next.Request)
+		s.startRead(accountRead{candidate, next.Account, next.client})
+		return true
+	}
+	candidate.Lock()
+	defer candidate.Unlock()
 	// The answer to an exchange's last reply, such as an echoed token, can arrive before that exchange has left the table.
-	for existing := s.table.findOrAdd(now, candidate); existing != nil; existing = s.table.findOrAdd(now, candidate) {
+	for existing := s.exchanges.findOrAdd(now, candidate); existing != nil; existing = s.exchanges.findOrAdd(now, candidate) {
 		if existing.handleRepeat(now, next.from, next.Request) {
 			return false
 		}
@@ -197,7 +207,7 @@ func (s *Server) startArrival(now time.Time, next *arrival) (isNew bool) {
 
 // refuseArrival sends the encoded single.Message refusal. A repeated request gets its usual reply instead, which costs no more.
 func (s *Server) refuseArrival(now time.Time, excess *arrival, refusal []byte) {
-	existing := s.table.find(computeExchangeKey(&excess.id, &excess.keys))
+	existing := s.exchanges.find(computeExchangeKey(&excess.id, &excess.keys))
 	if existing != nil && existing.handleRepeat(now, excess.from, excess.Request) {
 		return
 	}

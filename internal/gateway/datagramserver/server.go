@@ -1,7 +1,6 @@
-// Package datagramserver serves the package datagram. An exchange that waits is an entry of a table, without a goroutine or a socket.
+// Package datagramserver serves the package datagram. An exchange that waits is an entry of the waiting.Table, without a socket.
 //
-// A reader per core authenticates requests, and starts their submission.Request as fast as the process completes work. It refuses
-// the excess with a delay. When a commit has an outcome for an exchange, a worker pushes the reply.
+// A reader per core authenticates requests, and starts them as fast as the process completes work. It refuses the excess with a delay.
 package datagramserver
 
 import (
@@ -11,11 +10,11 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/nalora/nalora/api/datagram"
@@ -24,6 +23,7 @@ import (
 	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/submission"
 	"github.com/nalora/nalora/internal/gateway/ticket"
+	"github.com/nalora/nalora/internal/gateway/waiting"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -33,31 +33,36 @@ const (
 	maintenanceInterval    = 5 * time.Second
 )
 
-// Shard is what the server needs to know about a stall.
+// Shard is what the server reads from the service.
 type Shard interface {
 	// GetStallProof returns nil unless the shard is stalled.
 	GetStallProof() *protocol.StallProof
 	// FindEpochEnd returns the encoded protocol.Chain from epoch to the next, and the hash of the closing header. It returns nil
 	// while epoch is open.
 	FindEpochEnd(epoch uint64) (chain []byte, closingHash *protocol.Hash)
+	// BuildStatement returns the gateway's statement about epoch of shard, without its Query and ListSequence.
+	BuildStatement(ctx context.Context, shard protocol.ShardID, epoch uint64) datagram.Statement
+	// ReadAccounts calls respond once for each of queries, with the encoded protocol.AccountView or an error. It reuses view.
+	ReadAccounts(ctx context.Context, queries []*datagram.AccountQuery, respond func(index int, view []byte, err error))
 }
 
 // Config holds the dependencies of a Server.
 type Config struct {
 	Shard       Shard
 	Follower    *follower.Follower
+	Table       *waiting.Table
 	Submissions *submission.Service
 	Errors      *apierror.Converter
 	Limiter     *httplimit.Limiter
 	Keyring     *ticket.Keyring
 	// GetListSequence returns the sequence number of the gateway's gateway list.
 	GetListSequence func() uint64
+	// GetCertificate returns the TLS certificate of the API. It is nil behind a proxy that terminates TLS.
+	GetCertificate func() *tls.Certificate
 	// AnnouncesPort tells clients the port of the sockets. They otherwise use that of the gateway's URL.
 	AnnouncesPort bool
-	// TableBytes bounds the memory of the waiting exchanges.
-	TableBytes int64
-	CoreCount  int
-	Registerer prometheus.Registerer
+	CoreCount     int
+	Registerer    prometheus.Registerer
 	// OnError receives the failures to save the keyring.
 	OnError func(error)
 }
@@ -71,14 +76,16 @@ type Server struct {
 	port         uint16 // Of datagram.Grant.
 	tokens       *tokenSigner
 	replays      *replayFilter
-	table        *table
-	queue        *readyQueue
+	exchanges    exchangeIndex
+	queries      chan receivedQuery
+	reads        chan accountRead
+	laggingReads *semaphore.Weighted
+	slowShare    slowShare
 	rejections   *rate.Limiter
 	ctx          context.Context // Of Run.
 	tasks        sync.WaitGroup
-	backlogCount atomic.Int64 // The exchanges at the end of the newest stall.
 
-	newCount, repeatedCount, invalidCount, refusedCount, droppedCount prometheus.Counter
+	newCount, repeatedCount, invalidCount, refusedCount, droppedCount, queryCount prometheus.Counter
 }
 
 // Listen returns a server for the UDP address. The caller must run it.
@@ -87,21 +94,20 @@ func Listen(ctx context.Context, address string, config Config) (*Server, error)
 	if err != nil {
 		return nil, err
 	}
-	factory := promauto.With(config.Registerer)
-	counts := factory.NewCounterVec(prometheus.CounterOpts{
+	counts := promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 		Name: "nalora_gateway_datagrams_total",
-		Help: "Received datagrams: new requests, repeated ones, invalid or replayed ones, and the excess, which is refused or dropped.",
+		Help: "Received datagrams: new requests, repeated ones, queries, invalid or replayed ones, and the refused or dropped excess.",
 	}, []string{"kind"})
 	s := &Server{
 		config: config, sockets: sockets, address: local,
-		tokens: newTokenSigner(), table: newTable(config.TableBytes), queue: newReadyQueue(),
+		tokens: newTokenSigner(), exchanges: exchangeIndex{exchanges: map[exchangeKey]*exchange{}},
 		rejections: rate.NewLimiter(maxRejectionsPerSecond, maxRejectionsPerSecond), replays: &replayFilter{seed: maphash.MakeSeed()},
 		newCount: counts.WithLabelValues("new"), repeatedCount: counts.WithLabelValues("repeated"),
 		invalidCount: counts.WithLabelValues("invalid"), refusedCount: counts.WithLabelValues("refused"),
-		droppedCount: counts.WithLabelValues("dropped"),
+		droppedCount: counts.WithLabelValues("dropped"), queryCount: counts.WithLabelValues("query"),
+		queries: make(chan receivedQuery, maxQueuedQueries), reads: make(chan accountRead, maxQueuedReads),
+		laggingReads: semaphore.NewWeighted(maxQueuedReads),
 	}
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "nalora_gateway_waiting_datagrams", Help: "Datagram requests that wait for a result."},
-		func() float64 { return float64(s.table.countExchanges()) })
 	readerCount := min(config.CoreCount, len(sockets))
 	for index := range readerCount {
 		added := &reader{server: s, index: index, buffers: newReceiveBuffers(), backlog: newBacklog()}
@@ -127,26 +133,27 @@ func (s *Server) Run(ctx context.Context) {
 	for _, reader := range s.readers {
 		s.tasks.Go(reader.run)
 	}
-	for range s.config.CoreCount {
-		s.tasks.Go(s.runWorker)
+	for index := range s.config.CoreCount {
+		s.tasks.Go(func() { s.runAttester(index) })
+		if index%coresPerReadWorker == 0 {
+			s.tasks.Go(s.runReadWorker)
+		}
 	}
-	s.tasks.Go(s.releaseWatches)
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
 		case now := <-ticker.C:
-			s.table.expireExchanges(now)
+			s.exchanges.expireExchanges(now)
 			if err := s.config.Keyring.Rotate(now); err != nil {
 				s.config.OnError(err)
 			}
 		}
 	}
 	s.closePollers()
-	s.queue.close()
 	s.tasks.Wait()
-	s.table.expireExchanges(time.Now().Add(2 * datagram.MaxSilence)) // A revoked exchange could otherwise still send.
+	s.exchanges.expireExchanges(time.Now().Add(2 * datagram.MaxSilence)) // The table could otherwise still send.
 	closeSockets(s.sockets)
 }
 

@@ -3,6 +3,7 @@ package follower
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/nalora/nalora/api"
@@ -73,10 +74,8 @@ func (f *Follower) ProveRecords(ctx context.Context, token *protocol.ReadToken, 
 	state := &AccountState{}
 	var keyErr error
 	view, err := f.readState(ctx, func() {
-		if keyErr = token.CheckKey(new(f.config.Chain.State().GetAccountKeys(token.Address))); keyErr == nil {
-			if state.Proof = f.proveAccount(token.Address); query != nil {
-				state.Records = query.Prove(token.Address, f.config.Chain.State().ProveAccount)
-			}
+		if state.Proof, keyErr = f.proveAccountOf(token); keyErr == nil && query != nil {
+			state.Records = query.Prove(token.Address, f.config.Chain.State().ProveAccount)
 		}
 	})
 	if err != nil {
@@ -87,6 +86,33 @@ func (f *Follower) ProveRecords(ctx context.Context, token *protocol.ReadToken, 
 	}
 	state.View = view
 	return state, nil
+}
+
+// ProveAccounts is ProveAccount in one call of the loop. It skips each token with an element in causes, and stores the others' errors
+// there.
+func (f *Follower) ProveAccounts(
+	ctx context.Context, tokens []*protocol.ReadToken, causes []error,
+) (*View, []protocol.AccountProof, error) {
+	proofs, keyErrors := make([]protocol.AccountProof, len(tokens)), slices.Clone(causes) // The call can outlast ctx.
+	view, err := f.readState(ctx, func() {
+		for index, token := range tokens {
+			if keyErrors[index] == nil {
+				proofs[index], keyErrors[index] = f.proveAccountOf(token)
+			}
+		}
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	copy(causes, keyErrors)
+	return view, proofs, nil
+}
+
+func (f *Follower) proveAccountOf(token *protocol.ReadToken) (protocol.AccountProof, error) {
+	if err := token.CheckKey(new(f.config.Chain.State().GetAccountKeys(token.Address))); err != nil {
+		return protocol.AccountProof{}, err
+	}
+	return f.proveAccount(token.Address), nil
 }
 
 // largeAccountRanges is the number of nonce ranges from which the proof of an account is kept until the next

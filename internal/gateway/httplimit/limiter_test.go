@@ -33,14 +33,7 @@ func newLimiter(t *testing.T, requestsPerSecond int) *Limiter {
 	})
 	require.NoError(t, err)
 	require.NoError(t, limiter.Close())
-	core := make(chan struct{}, 1)
-	for _, s := range []*scheduler{limiter.scheduler, limiter.backlog.scheduler} {
-		s.waitForIdleProcessor = func() {
-			core <- struct{}{}
-			time.Sleep(s.quantum - s.allowance)
-			<-core
-		}
-	}
+	limiter.scheduler.waitForIdleProcessor = func() { time.Sleep(admissionQuantum - limiter.scheduler.allowance) }
 	return limiter
 }
 

@@ -47,10 +47,25 @@ func (s *Service) proveAccountAt(
 	ctx context.Context, token *protocol.ReadToken, query *protocol.RecordQuery, minHeight uint64,
 ) (*follower.AccountState, error) {
 	if s.waitForView(ctx, func(view *follower.View) bool { return view.Tip.Header.Height >= minHeight }) == nil {
-		return nil, fmt.Errorf("%w: it is at height %d, the request needs %d",
-			apierror.ErrNotCaughtUp, s.config.Follower.GetView().Tip.Header.Height, minHeight)
+		return nil, newLagError(s.config.Follower.GetView(), minHeight)
 	}
 	return s.config.Follower.ProveRecords(ctx, token, query)
+}
+
+var errNoRecentBlock = fmt.Errorf("%w: it has received no recent block", apierror.ErrNotCaughtUp)
+
+func newLagError(view *follower.View, minHeight uint64) error {
+	return fmt.Errorf("%w: it is at height %d, the request needs %d", apierror.ErrNotCaughtUp, view.Tip.Header.Height, minHeight)
+}
+
+func (s *Service) buildAccountView(
+	tip *protocol.CertifiedHeader, proof protocol.AccountProof, checkpointHeight uint64,
+) (view *protocol.AccountView, err error) {
+	view = &protocol.AccountView{Header: *tip, Account: proof}
+	if checkpointHeight > 0 && checkpointHeight < tip.Header.Height {
+		view.History, err = s.config.Chain.ProveHistory(checkpointHeight, tip.Header.History.Size)
+	}
+	return view, err
 }
 
 // hidesAge reports whether a client would take view for current, although it may not be. A block from before the process started
@@ -72,7 +87,7 @@ func (s *Service) GetAccount(ctx context.Context, request *api.GetAccountRequest
 		return nil, err
 	}
 	if s.waitForView(ctx, func(view *follower.View) bool { return !s.hidesAge(view, time.Now()) }) == nil {
-		return nil, fmt.Errorf("%w: it has received no recent block", apierror.ErrNotCaughtUp)
+		return nil, errNoRecentBlock
 	}
 	checkpointHeight := request.GetCheckpointHeight()
 	state, err := s.proveAccountAt(ctx, token, query, max(checkpointHeight, request.GetMinHeight()))
@@ -80,13 +95,11 @@ func (s *Service) GetAccount(ctx context.Context, request *api.GetAccountRequest
 		return nil, err
 	}
 	tip := state.View.Tip
-	accountView := protocol.AccountView{Header: *tip, Account: state.Proof}
-	if checkpointHeight > 0 && checkpointHeight < tip.Header.Height {
-		if accountView.History, err = s.config.Chain.ProveHistory(checkpointHeight, tip.Header.History.Size); err != nil {
-			return nil, err
-		}
+	accountView, err := s.buildAccountView(tip, state.Proof, checkpointHeight)
+	if err != nil {
+		return nil, err
 	}
-	encoded, err := s.encodeView(ctx, &accountView)
+	encoded, err := s.encodeView(ctx, accountView)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/nalora/nalora/api"
+	"github.com/nalora/nalora/api/datagram"
 	"github.com/nalora/nalora/internal/gateway/apierror"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/protocol"
@@ -149,17 +150,38 @@ func (s *Service) getClosingHash(request *http.Request) ([]byte, error) {
 	if shard == s.config.Shard && epoch == s.config.Follower.GetView().Version.Committee.Document.Epoch {
 		return nil, openEpochError(protocol.FormatOpenEpoch(s.network, shard, epoch))
 	}
+	hash, err := s.findClosingHash(request.Context(), shard, epoch)
+	if err != nil {
+		return nil, err
+	}
+	return hash[:], nil
+}
+
+func (s *Service) findClosingHash(ctx context.Context, shard protocol.ShardID, epoch uint64) (_ *protocol.Hash, err error) {
 	var change *protocol.EpochChange
 	if shard != s.config.Shard {
-		change = s.config.FindEpochChange(request.Context(), shard, epoch)
+		change = s.config.FindEpochChange(ctx, shard, epoch)
 		if change == nil {
 			return nil, s.scope.CheckShard(shard)
 		}
-	} else if err = s.waitForClosing(request.Context(), epoch); err == nil {
+	} else if err = s.waitForClosing(ctx, epoch); err == nil {
 		change, err = s.chains.ReadEpochChange(epoch)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return change.Closing.Certificate.Vote.HeaderHash[:], nil
+	return &change.Closing.Certificate.Vote.HeaderHash, nil
+}
+
+// BuildStatement implements datagramserver.Shard. It does not wait for an epoch to close.
+func (s *Service) BuildStatement(ctx context.Context, shard protocol.ShardID, epoch uint64) datagram.Statement {
+	statement := datagram.Statement{Network: s.network, Shard: s.config.Shard}
+	if view := s.config.Follower.GetView(); view != nil {
+		statement.Epoch = view.Version.Committee.Document.Epoch
+		statement.Height, statement.HeaderHash = view.Tip.Header.Height, view.Version.Hash
+		if shard != s.config.Shard || epoch < statement.Epoch {
+			statement.ClosingHash, _ = s.findClosingHash(ctx, shard, epoch) // The client treats a failure as it treats ignorance.
+		}
+	}
+	return statement
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/nalora/nalora/internal/gateway/datagramserver"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/ticket"
+	"github.com/nalora/nalora/internal/gateway/waiting"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -44,9 +45,13 @@ func serveDatagrams(inner *fixture, tableBytes int64) *datagramFixture {
 	require.NoError(t, err)
 	f.keyring, err = ticket.Open(time.Now(), filepath.Join(t.TempDir(), "keys"))
 	require.NoError(t, err)
+	table := waiting.New(waiting.Config{
+		Follower: f.service.config.Follower, Submissions: f.service.submissions, FindEpochEnd: f.service.FindEpochEnd,
+		CapacityBytes: tableBytes, CoreCount: 2,
+	})
 	server, err := datagramserver.Listen(f.ctx, ":0", datagramserver.Config{
-		Shard: f.service, Follower: f.service.config.Follower, Submissions: f.service.submissions, Errors: f.service.errors,
-		Limiter: limiter, Keyring: f.keyring, GetListSequence: func() uint64 { return 7 }, TableBytes: tableBytes, CoreCount: 2,
+		Shard: f.service, Follower: f.service.config.Follower, Table: table, Submissions: f.service.submissions, Errors: f.service.errors,
+		Limiter: limiter, Keyring: f.keyring, GetListSequence: func() uint64 { return 7 }, CoreCount: 2,
 		Registerer: prometheus.NewRegistry(),
 	})
 	require.NoError(t, err)
@@ -54,7 +59,7 @@ func serveDatagrams(inner *fixture, tableBytes int64) *datagramFixture {
 	ctx, cancel := context.WithCancel(f.ctx)
 	var running sync.WaitGroup
 	running.Go(func() { server.Run(ctx) })
-	t.Cleanup(func() { cancel(); running.Wait(); require.NoError(t, limiter.Close()) })
+	t.Cleanup(func() { cancel(); running.Wait(); table.Close(); require.NoError(t, limiter.Close()) })
 	return f
 }
 
@@ -190,6 +195,62 @@ func TestInvalidDatagramRequestsGetTheirRefusal(t *testing.T) {
 	require.ErrorIs(t, err, datagram.ErrRejected)
 }
 
+func TestAccountIsReadByDatagramOnlyWithAValidTokenOfItsKey(t *testing.T) {
+	f := newDatagramFixture(t, 1<<20)
+	owner := f.source.GetAccount(1)
+	newQuery := func(change func(*datagram.AccountQuery)) datagram.Request {
+		query := &datagram.AccountQuery{Token: *protocol.NewReadToken(f.newGrant(owner, protocol.ScopeBalance), owner.Key)}
+		change(query)
+		return datagram.Request{Account: query}
+	}
+	const invalidToken = api.RefusalCode_REFUSAL_CODE_INVALID_TOKEN
+	tests := []struct {
+		change   func(*datagram.AccountQuery)
+		expected api.RefusalCode
+	}{
+		{func(*datagram.AccountQuery) {}, 0},
+		{func(query *datagram.AccountQuery) { query.Token.Signature[3]++ }, invalidToken},
+		{func(query *datagram.AccountQuery) {
+			query.Token = *protocol.NewReadToken(query.Token.ReadGrant, f.source.GetAccount(2).Key)
+		}, invalidToken},
+		{func(query *datagram.AccountQuery) {
+			query.Token.ExpiresAt = 1
+			query.Token = *protocol.NewReadToken(query.Token.ReadGrant, owner.Key)
+		}, invalidToken},
+		{func(query *datagram.AccountQuery) { query.Token.Address.Shard = 1 }, api.RefusalCode_REFUSAL_CODE_WRONG_SHARD},
+		{func(query *datagram.AccountQuery) { query.MinHeight = 1000 }, api.RefusalCode_REFUSAL_CODE_NOT_CAUGHT_UP},
+		{func(query *datagram.AccountQuery) { query.CheckpointHeight = f.appliedHeight }, 0},
+	}
+	var phones []*phone
+	for _, test := range tests {
+		phones = append(phones, f.newPhone(newQuery(test.change)))
+	}
+	for _, p := range phones { // They share groups.
+		p.sendRequest()
+	}
+	for index, test := range tests {
+		if reply, messages := phones[index].requireReply(datagram.StageFinal); test.expected != 0 {
+			require.Empty(t, reply.AccountView)
+			require.EqualValues(t, test.expected, messages[0].Refusal.CodeNumber, index)
+		} else {
+			_, account := f.verifyAccount(reply.AccountView, owner.Address)
+			require.Positive(t, account.Balance)
+		}
+	}
+}
+
+func TestGatewayWithSlowResultsConfirmsEachRequestAtOnce(t *testing.T) {
+	const slowCount = 16
+	f := newDatagramFixture(t, 1<<20)
+	for nonce := range uint64(slowCount) {
+		p := f.newPhone(newTransferRequest(f.signTransfer(1, nonce+1)))
+		p.sendRequest()
+		p.requireWaiting()
+	}
+	p := f.newPhone(newTransferRequest(f.signTransfer(2, 1)))
+	p.requireWaiting()
+}
+
 func TestOnlyARisingCounterOfTheSameKeyMovesThePush(t *testing.T) {
 	f := newDatagramFixture(t, 1<<20)
 	transfer := f.signTransfer(1, 1)
@@ -285,7 +346,7 @@ func TestEndOfAStallPushesTheResultTheChainAndTheWitnessesHash(t *testing.T) {
 	payer.sendRequest()
 	report, messages := payer.requireReply(datagram.StageWaiting)
 	require.True(t, report.NeedsToken && messages[0].Stall.Height == f.appliedHeight)
-	payer.request.AddressToken, payer.request.StalledEpoch = report.AddressToken, 1
+	payer.request.AddressToken, payer.request.NextEpoch = report.AddressToken, 1
 	require.False(t, payer.requireWaiting().NeedsToken)
 	watcher.requireWaiting()
 
@@ -333,16 +394,16 @@ func TestOneOriginCannotFillTheTable(t *testing.T) {
 
 func TestWaitingExchangesNeedNoGoroutineAndAboutTheirCharge(t *testing.T) {
 	const count, sampleCount, groupCount = 1000, 5, 50
-	for _, charge := range []uint64{datagramserver.TransferBytes, datagramserver.CreditBytes, datagramserver.WatchBytes} {
+	for _, charge := range []uint64{waiting.TransferBytes, waiting.CreditBytes, waiting.WatchBytes} {
 		f := serveDatagrams(newFixtureWithVerifiers(t, 0).catchUp(), 64<<20) // A running signature check holds megabytes.
 		p := f.newPhone(datagram.Request{})
 		goroutineCount, before := runtime.NumGoroutine(), measureLiveBytes()
 		var samples []uint64
 		for index := range uint64(sampleCount * count) {
 			switch charge {
-			case datagramserver.TransferBytes:
+			case waiting.TransferBytes:
 				p.request = newTransferRequest(f.signTransfer(int(index%6), index+1))
-			case datagramserver.CreditBytes:
+			case waiting.CreditBytes:
 				p.request = datagram.Request{Credit: &single.CreditQuery{Source: 1, OutboxIndex: index}}
 			default:
 				p.request = datagram.Request{Watch: &datagram.Watch{Height: f.appliedHeight}}

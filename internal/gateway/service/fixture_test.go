@@ -112,6 +112,7 @@ func newFixtureWithVerifiers(t *testing.T, verifierCount int, changes ...func(*l
 		Logger:          logger,
 		Registerer:      prometheus.NewRegistry(),
 		CoreCount:       2,
+		TableBytes:      64 << 20,
 		CacheBytes:      fixtureCacheBytes,
 		GetHealth:       func() *health.Summary { return cmp.Or(f.health.Load(), &fixtureHealth) },
 		FindEpochChange: func(context.Context, protocol.ShardID, uint64) *protocol.EpochChange { return nil },

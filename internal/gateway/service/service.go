@@ -28,6 +28,7 @@ import (
 	"github.com/nalora/nalora/internal/gateway/receiptstore"
 	"github.com/nalora/nalora/internal/gateway/resultcache"
 	"github.com/nalora/nalora/internal/gateway/submission"
+	"github.com/nalora/nalora/internal/gateway/waiting"
 	"github.com/nalora/nalora/internal/gateway/workqueue"
 	"github.com/nalora/nalora/internal/httpserver/fairshare"
 	"github.com/nalora/nalora/protocol"
@@ -55,7 +56,9 @@ type Config struct {
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 	CoreCount  int
-	CacheBytes int // The memory for the newest results.
+	CacheBytes int    // The memory for the newest results.
+	TableBytes int    // The memory for the waiting single requests.
+	OnBacklog  func() // See waiting.Config.
 	// GetHealth returns the gateway's newest summary.
 	GetHealth func() *health.Summary
 	// FetchCredit returns the encoded proof of the credit of a cross-shard debit.
@@ -81,9 +84,8 @@ type Service struct {
 	readQueue    *workqueue.Queue // Account reads and lookups.
 	historyQueue *workqueue.Queue // Pages of statements, and chains that are not cached.
 
-	heldRequests *fairshare.Pool // The single requests that wait through a stall.
-	heldCount    atomic.Uint64   // Of all requests that have been held.
-	watches      *fairshare.Pool // The requests to single.WatchPath.
+	table        *waiting.Table
+	heldRequests *fairshare.Pool // The HTTP requests that wait through a stall.
 	singleTimers sharedTimers
 	epochEnd     atomic.Pointer[epochEnd]
 
@@ -102,7 +104,6 @@ func New(config Config) *Service {
 		scope:  apierror.ShardScope{Shard: config.Shard, ShardCount: len(config.Genesis.Shards)},
 		errors: apierror.NewConverter(config.Logger, config.Registerer), errorWriter: connect.NewErrorWriter(),
 		heldRequests: fairshare.NewPool(maxHeldRequests, singleLifetime), // No lease of it is idle.
-		watches:      fairshare.NewPool(maxWatches, singleLifetime),
 		chains:       newChainCache(config.Chain),
 		accounts:     newAccountWatcher(config.CoreCount),
 		startedAt:    time.Now(),
@@ -126,18 +127,25 @@ func New(config Config) *Service {
 			return s.config.FetchCredit(ctx, debit)
 		},
 	})
+	s.table = waiting.New(waiting.Config{
+		Follower: config.Follower, Submissions: s.submissions, FindEpochEnd: s.FindEpochEnd, OnBacklog: config.OnBacklog,
+		CapacityBytes: int64(config.TableBytes), CoreCount: config.CoreCount, Registerer: config.Registerer,
+	})
 	s.readQueue = workqueue.New(width, s.isCongested)
 	s.historyQueue = workqueue.New(width, s.isCongested)
 	return s
 }
 
-// GetSubmissions returns what another transport needs to start requests, and to refuse them.
-func (s *Service) GetSubmissions() (*submission.Service, *apierror.Converter) {
-	return s.submissions, s.errors
+// GetSubmissions returns what another transport needs to start single requests, and to refuse them.
+func (s *Service) GetSubmissions() (*submission.Service, *waiting.Table, *apierror.Converter) {
+	return s.submissions, s.table, s.errors
 }
 
 // Close ends the lookups that have outlived their requests. It must precede the closing of Config.Chain and Config.Receipts.
-func (s *Service) Close() { s.finder.Close() }
+func (s *Service) Close() {
+	s.table.Close()
+	s.finder.Close()
+}
 
 // RegisterHandlers adds the API to mux.
 func (s *Service) RegisterHandlers(mux *http.ServeMux) {

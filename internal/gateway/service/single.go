@@ -13,12 +13,10 @@ import (
 	"github.com/nalora/nalora/internal/gateway/apierror"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/submission"
+	"github.com/nalora/nalora/internal/gateway/waiting"
 	"github.com/nalora/nalora/internal/httpserver"
 	"github.com/nalora/nalora/protocol/codec"
 )
-
-// maxBlockInterval exceeds the interval between the blocks of an idle shard.
-const maxBlockInterval = 2 * time.Second
 
 // halfClosedTimeout is how long a request waits after the end of its client's input. Its client has usually disconnected.
 const halfClosedTimeout = 3 * time.Second
@@ -39,7 +37,7 @@ func isSingleRequest(request *http.Request) bool {
 func newSingleHandler[T any, P interface {
 	*T
 	codec.Value
-}](s *Service, path string, serve func(context.Context, http.ResponseWriter, P, *singleWait) error) http.Handler {
+}](s *Service, path string, serve func(context.Context, P, *singleResponse) error) http.Handler {
 	return s.requireCaughtUp(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		s.metrics.countRequest(path)
 		setSingleHeaders(writer.Header())
@@ -51,10 +49,9 @@ func newSingleHandler[T any, P interface {
 		request, stop := httpserver.OutlastHalfClose(request, halfClosedTimeout, errHalfClosed)
 		defer stop()
 		if err == nil {
-			err = serve(request.Context(), writer, decoded, &singleWait{
-				writer: writer, query: request.URL.RawQuery, isHTTP1: request.ProtoMajor == 1,
-				selectSource: httplimit.GetClient(request.Context()).SelectSource, heldRequests: s.heldRequests, timers: &s.singleTimers,
-				getStallProof: s.GetStallProof, heldCount: &s.heldCount, buildResumption: s.buildResumption,
+			err = serve(request.Context(), decoded, &singleResponse{
+				service: s, writer: writer, query: request.URL.RawQuery, isHTTP1: request.ProtoMajor == 1,
+				source: httplimit.GetClient(request.Context()).SelectSource(), getStallProof: s.GetStallProof,
 			})
 		}
 		if errors.Is(err, errReleased) {
@@ -87,62 +84,48 @@ func writeSingleRefusal(writer http.ResponseWriter, refusal *api.Refusal) {
 	_ = single.WriteMessage(writer, message) // Fails only if the client has disconnected.
 }
 
-// serveTransfer flushes only a stall report and a cross-shard debit, so any other response leaves in one write.
-func (s *Service) serveTransfer(ctx context.Context, writer http.ResponseWriter, request *single.TransferRequest, wait *singleWait) error {
-	var result *single.Message
+func (s *Service) serveTransfer(ctx context.Context, request *single.TransferRequest, response *singleResponse) error {
 	time.Sleep(s.submissions.Cadence.RecordRequests(time.Now(), 1))
-	waiting, err := s.submissions.Submit(ctx, [][]byte{request.Transaction}, submission.Options{
-		SendMessage: s.submissions.SplitMessages(func(message *single.Message) error { result = message; return nil }),
-	})
-	if err != nil {
-		return err
-	}
-	if err := wait.streamOutcomes(ctx, waiting); err != nil {
-		return err
-	}
-	credit, err := s.submissions.CompleteResult(result, request.DestinationEpoch)
-	if err != nil {
-		return err
-	}
-	if err := single.WriteMessage(writer, result); err != nil || credit == nil {
-		return err
-	}
-	if err := http.NewResponseController(writer).Flush(); err != nil {
-		return err
-	}
-	if message := credit.FetchMessage(ctx); message != nil {
-		return single.WriteMessage(writer, message)
-	}
-	return nil
+	return response.writeUpdates(ctx, s.startEntry(ctx, func(entry *waiting.Entry, client *httplimit.Client) {
+		entry.StartTransfer(client, request)
+	}))
 }
 
-func (s *Service) serveCredits(ctx context.Context, writer http.ResponseWriter, request *single.CreditsRequest, wait *singleWait) error {
+// serveCredits treats any request but a phone's as a batch, which gets no stall reports.
+func (s *Service) serveCredits(ctx context.Context, request *single.CreditsRequest, response *singleResponse) error {
 	credits, err := s.submissions.ParseQueries(request.Queries)
 	if err != nil {
 		return err
 	}
 	// Anyone can wait for a credit that never comes. Only a shard that makes no blocks has thousands of real waits.
-	if time.Since(s.config.Follower.GetView().ArrivedAt) < maxBlockInterval {
+	if time.Since(s.config.Follower.GetView().ArrivedAt) < waiting.MaxBlockInterval {
 		if err := httplimit.ChargeCreditWait(ctx); err != nil {
 			return err
 		}
 	}
-	var waiting *submission.Request
-	writeMessages := s.submissions.SplitMessages(func(message *single.Message) error { return single.WriteMessage(writer, message) })
-	waiting, err = s.submissions.WatchCredits(credits, submission.Options{
+	if len(credits) == 1 && response.permitsStallReports() {
+		return response.writeUpdates(ctx, s.startEntry(ctx, func(entry *waiting.Entry, client *httplimit.Client) {
+			entry.StartCredit(client, request.Queries[0])
+		}))
+	}
+	var batch *submission.Request
+	writeMessages := s.submissions.SplitMessages(func(message *single.Message) error {
+		return single.WriteMessage(response.writer, message)
+	})
+	batch, err = s.submissions.WatchCredits(credits, submission.Options{
 		HasSeparateProofs: true,
 		SendMessage: func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
 			if err := chargeMessage(ctx, len(results)); err != nil {
 				return err
 			}
-			if err := writeMessages(refusals, results); err != nil || waiting.IsDone() {
+			if err := writeMessages(refusals, results); err != nil || batch.IsDone() {
 				return err
 			}
-			return http.NewResponseController(writer).Flush()
+			return http.NewResponseController(response.writer).Flush()
 		},
 	})
 	if err != nil {
 		return err
 	}
-	return wait.streamOutcomes(ctx, waiting)
+	return streamOutcomes(ctx, batch, singleLifetime, nil)
 }

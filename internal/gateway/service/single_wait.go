@@ -1,16 +1,17 @@
 package service
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
-	"sync/atomic"
 	"time"
 
+	"github.com/nalora/nalora/api/datagram"
 	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/core/peer"
+	"github.com/nalora/nalora/internal/gateway/apierror"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
+	"github.com/nalora/nalora/internal/gateway/waiting"
 	"github.com/nalora/nalora/internal/httpserver/fairshare"
 	"github.com/nalora/nalora/protocol"
 )
@@ -19,7 +20,7 @@ const (
 	// singleLifetime ends a wait for results with apierror.ErrPending. It counts from the request or its newest stall report, and is
 	// below the idle timeout of common proxies.
 	singleLifetime = 25 * time.Second
-	// maxHeldRequests bounds the requests that wait through a stall. It leaves an eighth of the connections to other clients.
+	// maxHeldRequests bounds the requests and watches that wait through a stall. It leaves an eighth of the connections to other clients.
 	maxHeldRequests = 14336
 	// minStallCheckInterval is also the time in which a request that cannot be held can still get a stored receipt or a refusal.
 	minStallCheckInterval = time.Second
@@ -31,175 +32,146 @@ const (
 // errReleased ends a response after a stall report, without a further message. A transaction stays in the pool.
 var errReleased = errors.New("the gateway holds too many requests through the stall")
 
-// GetStallProof returns the proof that the shard is stalled, or nil. A health summary can precede the first block after a stall.
-func (s *Service) GetStallProof() *protocol.StallProof {
-	summary, view := s.config.GetHealth(), s.config.Follower.GetView()
-	if summary == nil || summary.StallProof == nil || summary.StallProof.Height != view.Tip.Header.Height {
-		return nil
-	}
-	return summary.StallProof
+// httpEntry passes the updates of an entry of the table to the goroutine of an HTTP request.
+type httpEntry struct {
+	waiting.Entry
+	updates chan waiting.Update // It has room for a debit and its credit.
 }
 
-func permitsStallReports(query string) bool {
-	return query == single.HoldQuery || query == single.ResumeQuery
+// startEntry returns an entry that the caller must close. start runs under its mutex.
+func (s *Service) startEntry(ctx context.Context, start func(*waiting.Entry, *httplimit.Client)) *httpEntry {
+	e, client := &httpEntry{updates: make(chan waiting.Update, 2)}, httplimit.GetClient(ctx)
+	e.Lock()
+	defer e.Unlock()
+	e.Open(s.table, client, e)
+	start(&e.Entry, client)
+	return e
 }
 
-// FindEpochEnd returns the encoded chain from epoch to the next, and the hash of its closing header. It returns nil unless epoch is
-// among the last maxResumedEpochs that have closed, so a stranger cannot cause a read of the disk.
-func (s *Service) FindEpochEnd(epoch uint64) (chain []byte, closingHash *protocol.Hash) {
-	const maxResumedEpochs = 4
-	if current := s.config.Follower.GetView().Version.Committee.Document.Epoch; epoch >= current || current-epoch > maxResumedEpochs {
-		return nil, nil
-	}
-	if cached := s.epochEnd.Load(); cached != nil && cached.epoch == epoch {
-		return cached.chain, &cached.closingHash
-	}
-	chain, err := s.chains.getOrBuild(protocol.ChainPath(s.network, s.config.Shard, protocol.ChainStrict, epoch, epoch+1),
-		func() ([]byte, error) { return s.buildChain(epoch, epoch+1, protocol.ChainStrict) })
-	change, changeErr := s.chains.ReadEpochChange(epoch)
-	if err != nil || changeErr != nil { // The client then requests them, and gets the error.
-		return nil, nil
-	}
-	found := &epochEnd{epoch: epoch, chain: chain, closingHash: change.Closing.Certificate.Vote.HeaderHash}
-	s.epochEnd.Store(found)
-	return chain, &found.closingHash
+// PushUpdate implements waiting.Receiver.
+func (e *httpEntry) PushUpdate(update waiting.Update) { e.updates <- update }
+
+func (e *httpEntry) close() {
+	e.Lock()
+	defer e.Unlock()
+	e.Finish()
 }
 
-// epochEnd is the newest result of FindEpochEnd, which every request needs that has waited through the stall.
-type epochEnd struct {
-	epoch       uint64
-	chain       []byte
-	closingHash protocol.Hash
+// estimateHeldTime returns the time in which the cores serve the held requests, if each takes cost.
+func (s *Service) estimateHeldTime(cost time.Duration) time.Duration {
+	return time.Duration(s.heldRequests.GetUsage()) * cost / time.Duration(s.config.CoreCount)
 }
 
-// buildResumption returns nil while stalledEpoch is open. laterCount requests were held after the one that gets it. Those ask
-// their witnesses first, because a client accepts no delay that exceeds its wait so far.
-func (s *Service) buildResumption(stalledEpoch, laterCount uint64) *single.Resumption {
-	chain, _ := s.FindEpochEnd(stalledEpoch)
-	if chain == nil {
-		return nil
-	}
-	delay := time.Duration(min(laterCount, maxHeldRequests)) * witnessSpacing / time.Duration(max(1, s.config.CoreCount))
-	return &single.Resumption{Chain: chain, WitnessDelayMillis: uint64(delay.Milliseconds())}
-}
+// singleResponse is the response to one request of the package single. It sends no heartbeats.
+type singleResponse struct {
+	service       *Service
+	writer        http.ResponseWriter
+	query         string
+	isHTTP1       bool
+	source        fairshare.Source
+	getStallProof func() *protocol.StallProof
 
-// singleWait is the wait of one request of the package single. It sends no heartbeats.
-type singleWait struct {
-	writer          http.ResponseWriter
-	query           string
-	isHTTP1         bool
-	selectSource    func() fairshare.Source
-	heldRequests    *fairshare.Pool
-	timers          *sharedTimers
-	getStallProof   func() *protocol.StallProof
-	heldCount       *atomic.Uint64
-	buildResumption func(stalledEpoch, laterCount uint64) *single.Resumption
-
-	heldNumber            uint64 // The value of heldCount with this request.
-	stalledEpoch          uint64 // Of the newest stall report.
-	hasResumed            bool   // The response has its single.Resumption, or can no longer get one.
 	startedAt, reportedAt time.Time
+	stalledEpoch          uint64           // Of the newest stall report.
 	lease                 *fairshare.Lease // Of heldRequests, from the first stall report on.
 	revoked               chan struct{}    // Closed when another request takes lease.
 	isReleasing           bool             // The request has lost its lease, or has got none.
 }
 
-// waitingRequest is a *submission.Request.
-type waitingRequest interface {
-	IsDone() bool
-	Ready() <-chan struct{}
-	Advance(ctx context.Context) error
-	RefuseUnresolved(ctx context.Context) error
-	Close()
+func (r *singleResponse) permitsStallReports() bool {
+	return r.query == single.HoldQuery || r.query == single.ResumeQuery
 }
 
-// streamOutcomes advances request until every element has a response, and closes it.
-func (w *singleWait) streamOutcomes(ctx context.Context, request waitingRequest) error {
-	defer request.Close()
-	if request.IsDone() {
-		return nil
+// writeUpdates flushes only a stall report and a cross-shard debit, so any other response leaves in one write.
+func (r *singleResponse) writeUpdates(ctx context.Context, entry *httpEntry) error {
+	defer entry.close()
+	update, err := r.awaitResult(ctx, entry.updates)
+	if err != nil {
+		return err
 	}
-	defer func() {
-		if w.lease != nil {
-			w.lease.Release()
-		}
-	}()
-	w.startedAt = time.Now()
-	err := w.reportStall(w.startedAt)
-	for err == nil && !request.IsDone() {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-request.Ready():
-			if w.lease != nil { // Thousands of held requests become ready at once.
-				err = cmp.Or(httplimit.ChargeBacklog(ctx, messageCost), w.reportResumption())
-			}
-			if err == nil {
-				err = request.Advance(ctx)
-			}
-		case <-w.revoked:
-			w.isReleasing, w.revoked = true, nil
-		case <-w.timers.getChannel(w.findNextCheck(time.Now())):
-			if w.isReleasing {
-				return errReleased
-			}
-			now := time.Now()
-			if err = w.reportStall(now); !now.Before(w.findDeadline()) {
-				return request.RefuseUnresolved(ctx)
-			}
+	if r.lease != nil && !r.isReleasing && r.query == single.ResumeQuery {
+		// The requests that are still held ask their witnesses first, because a client accepts no delay that exceeds its wait so far.
+		if chain, _ := r.service.FindEpochEnd(r.stalledEpoch); chain != nil {
+			delay := uint64(r.service.estimateHeldTime(witnessSpacing).Milliseconds())
+			err = single.WriteMessage(r.writer, &single.Message{Resumption: &single.Resumption{Chain: chain, WitnessDelayMillis: delay}})
 		}
 	}
-	return err
-}
-
-// reportResumption writes the single.Resumption that precedes the first result, which leaves in the same packet.
-func (w *singleWait) reportResumption() error {
-	if w.query != single.ResumeQuery || w.hasResumed {
-		return nil
+	if err = errors.Join(err, single.WriteMessage(r.writer, update.Message)); err != nil || update.Stage != datagram.StageDebited {
+		return err
 	}
-	w.hasResumed = true
-	if resumption := w.buildResumption(w.stalledEpoch, w.heldCount.Load()-w.heldNumber); resumption != nil {
-		return single.WriteMessage(w.writer, &single.Message{Resumption: resumption})
+	if err := http.NewResponseController(r.writer).Flush(); err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+	case update = <-entry.updates:
+		if update.Message != nil {
+			return single.WriteMessage(r.writer, update.Message)
+		}
 	}
 	return nil
 }
 
-func (w *singleWait) findDeadline() time.Time {
-	return peer.PickLatest(w.startedAt, w.reportedAt).Add(singleLifetime)
+// awaitResult returns the first update, and sends stall reports until then.
+func (r *singleResponse) awaitResult(ctx context.Context, updates <-chan waiting.Update) (update waiting.Update, err error) {
+	defer func() {
+		if r.lease != nil {
+			r.lease.Release()
+		}
+	}()
+	if r.startedAt = time.Now(); len(updates) == 0 {
+		err = r.reportStall(r.startedAt)
+	}
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			err = ctx.Err()
+		case update = <-updates:
+			return update, update.Err
+		case <-r.revoked:
+			r.isReleasing, r.revoked = true, nil
+		case <-r.service.singleTimers.getChannel(r.findNextCheck(time.Now())):
+			if now := time.Now(); r.isReleasing {
+				err = errReleased
+			} else if err = r.reportStall(now); !now.Before(r.findDeadline()) {
+				err = apierror.ErrPending
+			}
+		}
+	}
+	return update, err
+}
+
+func (r *singleResponse) findDeadline() time.Time {
+	return peer.PickLatest(r.startedAt, r.reportedAt).Add(singleLifetime)
 }
 
 // findNextCheck spaces the checks for a stall by the time for which a report has been due, because anyone can hold a request
 // for a credit.
-func (w *singleWait) findNextCheck(now time.Time) time.Time {
-	if w.isReleasing {
-		return w.startedAt.Add(minStallCheckInterval)
+func (r *singleResponse) findNextCheck(now time.Time) time.Time {
+	if r.isReleasing {
+		return r.startedAt.Add(minStallCheckInterval)
 	}
-	reportAt := peer.PickLatest(w.startedAt, w.reportedAt.Add(single.StallReportInterval))
+	reportAt := peer.PickLatest(r.startedAt, r.reportedAt.Add(single.StallReportInterval))
 	if reportAt.After(now) {
 		return reportAt
 	}
-	return peer.PickEarliest(now.Add(max(minStallCheckInterval, now.Sub(reportAt)/2)), w.findDeadline())
+	return peer.PickEarliest(now.Add(max(minStallCheckInterval, now.Sub(reportAt)/2)), r.findDeadline())
 }
 
 // reportStall sends a stall report if the request permits one and the shard is stalled. The size of heldRequests bounds the
 // rate of reports, so they are not charged.
-func (w *singleWait) reportStall(now time.Time) error {
-	proof := w.getStallProof()
-	if !permitsStallReports(w.query) || proof == nil {
+func (r *singleResponse) reportStall(now time.Time) error {
+	proof := r.getStallProof()
+	if !r.permitsStallReports() || proof == nil {
 		return nil
 	}
-	if w.lease == nil {
+	if r.lease == nil {
 		revoked := make(chan struct{})
-		w.lease, w.revoked = w.heldRequests.NewLease(w.selectSource(), func() { close(revoked) }), revoked
-		if w.isReleasing = !w.lease.Resize(1); w.isReleasing {
-			w.hasResumed = true
-		} else {
-			w.heldNumber = w.heldCount.Add(1)
-		}
-		if w.isHTTP1 { // A released connection would otherwise stay open.
-			w.writer.Header().Set("Connection", "close")
+		r.lease, r.revoked = r.service.heldRequests.NewLease(r.source, func() { close(revoked) }), revoked
+		if r.isReleasing = !r.lease.Resize(1); r.isHTTP1 { // A released connection would otherwise stay open.
+			r.writer.Header().Set("Connection", "close")
 		}
 	}
-	w.reportedAt, w.stalledEpoch = now, proof.Epoch
-	return errors.Join(single.WriteMessage(w.writer, &single.Message{Stall: proof}), http.NewResponseController(w.writer).Flush())
+	r.reportedAt, r.stalledEpoch = now, proof.Epoch
+	return errors.Join(single.WriteMessage(r.writer, &single.Message{Stall: proof}), http.NewResponseController(r.writer).Flush())
 }

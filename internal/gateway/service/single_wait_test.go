@@ -15,13 +15,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/core/health"
 	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
+	"github.com/nalora/nalora/internal/gateway/apierror"
 	"github.com/nalora/nalora/internal/httpserver/fairshare"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -82,11 +82,10 @@ func checkHeldAndReleasedTransfer(t *testing.T, f *fixture) {
 
 // waitFixture runs requests that never get an outcome.
 type waitFixture struct {
-	t            *testing.T
-	service      *Service
-	source       fairshare.Source // Of the next request.
-	heldRequests *fairshare.Pool
-	isStalled    atomic.Bool
+	t         *testing.T
+	service   *Service
+	source    fairshare.Source // Of the next request.
+	isStalled atomic.Bool
 }
 
 // waitResult is how a request of a waitFixture ended.
@@ -97,25 +96,9 @@ type waitResult struct {
 	isReleased  bool
 }
 
-// unresolvedRequest is a waitingRequest that records its refusal.
-type unresolvedRequest struct{ result *waitResult }
-
-func (unresolvedRequest) IsDone() bool                  { return false }
-func (unresolvedRequest) Ready() <-chan struct{}        { return nil }
-func (unresolvedRequest) Advance(context.Context) error { return nil }
-func (unresolvedRequest) Close()                        {}
-
-func (r unresolvedRequest) RefuseUnresolved(context.Context) error {
-	r.result.refusalCode = api.RefusalCode_REFUSAL_CODE_PENDING
-	return nil
-}
-
 func runWaitFixture(t *testing.T, capacity int64, test func(*testing.T, *waitFixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := &waitFixture{
-			t: t, service: &Service{metrics: newMetrics(prometheus.NewRegistry())},
-			heldRequests: fairshare.NewPool(capacity, time.Hour),
-		}
+		f := &waitFixture{t: t, service: &Service{heldRequests: fairshare.NewPool(capacity, time.Hour)}}
 		f.isStalled.Store(true)
 		test(t, f)
 	})
@@ -126,10 +109,8 @@ func (f *waitFixture) startRequest(query string) <-chan waitResult {
 	go func() {
 		var result waitResult
 		recorder, startedAt := httptest.NewRecorder(), time.Now()
-		wait := &singleWait{
-			writer: recorder, query: query, isHTTP1: true,
-			selectSource: func() fairshare.Source { return source }, heldRequests: f.heldRequests, timers: &f.service.singleTimers,
-			heldCount: &f.service.heldCount,
+		response := &singleResponse{
+			service: f.service, writer: recorder, query: query, isHTTP1: true, source: source,
 			getStallProof: func() *protocol.StallProof {
 				if !f.isStalled.Load() {
 					return nil
@@ -137,7 +118,10 @@ func (f *waitFixture) startRequest(query string) <-chan waitResult {
 				return &protocol.StallProof{}
 			},
 		}
-		err := wait.streamOutcomes(f.t.Context(), unresolvedRequest{&result})
+		_, err := response.awaitResult(f.t.Context(), nil)
+		if errors.Is(err, apierror.ErrPending) {
+			result.refusalCode = api.RefusalCode_REFUSAL_CODE_PENDING
+		}
 		result.duration = time.Since(startedAt)
 		result.isReleased = errors.Is(err, errReleased) && recorder.Header().Get("Connection") == "close"
 		for message, err := single.ReadMessage(recorder.Body); err == nil && message.Stall != nil; result.reportCount++ {
@@ -158,7 +142,7 @@ func TestRequestIsHeldUntilItsLifetimeAfterTheLastStallReport(t *testing.T) {
 		require.Equal(t, waitResult{duration: singleLifetime, refusalCode: pending}, <-plain)
 		expected := waitResult{duration: 10*single.StallReportInterval + singleLifetime, reportCount: 11, refusalCode: pending}
 		require.Equal(t, expected, <-held)
-		require.Zero(t, f.heldRequests.GetUsage())
+		require.Zero(t, f.service.heldRequests.GetUsage())
 	})
 }
 
@@ -167,10 +151,10 @@ func TestRequestThatPrecedesTheStallGetsAReportWithinHalfItsAge(t *testing.T) {
 		f.isStalled.Store(false)
 		f.startRequest(single.HoldQuery)
 		time.Sleep(4 * time.Second)
-		require.Zero(t, f.heldRequests.GetUsage())
+		require.Zero(t, f.service.heldRequests.GetUsage())
 		f.isStalled.Store(true)
 		time.Sleep(2 * time.Second)
-		require.EqualValues(t, 1, f.heldRequests.GetUsage())
+		require.EqualValues(t, 1, f.service.heldRequests.GetUsage())
 	})
 }
 
@@ -222,15 +206,17 @@ func TestHeldRequestGetsTheChainAndItsTurnIfItsEpochHasClosed(t *testing.T) {
 		require.NoError(t, err)
 		bodies = append(bodies, response.Body)
 	}
+	const laterCount = 1000
+	f.service.heldRequests.NewLease(fairshare.Source{}, func() {}).Resize(laterCount)
 	f.source.CloseEpoch()
 	f.commitBatches(len(bodies))
 
 	for index, body := range bodies {
 		message, err := single.ReadMessage(body)
 		require.NoError(t, err)
-		if laterCount := len(bodies) - 1 - index; laterCount > 0 {
-			expectedDelay := time.Duration(laterCount) * witnessSpacing / time.Duration(f.service.config.CoreCount)
-			require.EqualValues(t, expectedDelay.Milliseconds(), message.Resumption.WitnessDelayMillis)
+		if index < len(bodies)-1 { // The responses are concurrent, so each of the others may still be held.
+			expectedDelay := laterCount * witnessSpacing / time.Duration(f.service.config.CoreCount)
+			require.InDelta(t, expectedDelay.Milliseconds(), message.Resumption.WitnessDelayMillis, float64(witnessSpacing.Milliseconds()))
 			var chain protocol.Chain
 			require.NoError(t, codec.Decode(message.Resumption.Chain, &chain))
 			_, _, err = chain.Verify(f.network.ID, &trusted, 1, protocol.ChainHops)

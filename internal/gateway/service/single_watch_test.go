@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/api/single"
+	"github.com/nalora/nalora/internal/gateway/waiting"
 	"github.com/nalora/nalora/internal/httpserver/fairshare"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -36,24 +37,23 @@ func (f *fixture) sendWatch(t *testing.T, height any) (statusCode int) {
 func TestWatchEndsAfterTheNextBlockAndTheBacklog(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	f.service.watches = fairshare.NewPool(1, time.Hour)
 	height, heldCount := f.appliedHeight, int64(400*f.service.config.CoreCount)
 	held := f.service.heldRequests.NewLease(fairshare.Source{}, func() {})
 	require.Equal(t, http.StatusBadRequest, f.sendWatch(t, "tip"))
-	time.Sleep(maxBlockInterval)
+	time.Sleep(waiting.MaxBlockInterval)
 
 	held.Resize(maxHeldBesideWatches)
 	require.Equal(t, http.StatusTooManyRequests, f.sendWatch(t, height), "held requests precede watches")
 	held.Resize(heldCount)
 	statusCodes := make(chan int)
 	go func() { statusCodes <- f.sendWatch(t, height) }()
-	require.Eventually(t, func() bool { return f.service.watches.GetUsage() == 1 }, 10*time.Second, time.Millisecond)
-	require.Equal(t, http.StatusTooManyRequests, f.sendWatch(t, height), "the pool is full")
+	require.Eventually(t, func() bool { return f.service.heldRequests.GetUsage() == heldCount+1 }, 10*time.Second, time.Millisecond)
+	require.Equal(t, http.StatusNoContent, f.sendWatch(t, height+1), "the gateway lags")
 
 	resumedAt := time.Now()
 	f.commitBatches(0)
 	require.Equal(t, http.StatusOK, <-statusCodes)
-	require.GreaterOrEqual(t, time.Since(resumedAt), minWatchDelay+400*resultSpacing)
+	require.GreaterOrEqual(t, time.Since(resumedAt), waiting.MinNoticeDelay+400*resultSpacing)
 	require.Equal(t, http.StatusOK, f.sendWatch(t, height), "a watch can arrive after the stall")
 	f.commitBatches(0)
 	require.Equal(t, http.StatusTooManyRequests, f.sendWatch(t, height+1000), "the shard is running")
@@ -71,10 +71,10 @@ func TestOpenWatchYieldsItsConnectionToHeldRequests(t *testing.T) {
 			return new(net.Dialer).DialContext(ctx, network, address)
 		},
 	}}
-	time.Sleep(maxBlockInterval)
+	time.Sleep(waiting.MaxBlockInterval)
 	statusCodes, sentAt := make(chan int), time.Now()
 	go func() { statusCodes <- f.sendWatch(t, f.appliedHeight) }()
-	require.Eventually(t, func() bool { return f.service.watches.GetUsage() == 1 }, 10*time.Second, time.Millisecond)
+	require.Eventually(t, func() bool { return f.service.heldRequests.GetUsage() == 1 }, 10*time.Second, time.Millisecond)
 	f.service.heldRequests.NewLease(fairshare.Source{}, func() {}).Resize(maxHeldBesideWatches)
 	require.Equal(t, http.StatusTooManyRequests, <-statusCodes)
 	require.Less(t, time.Since(sentAt), single.StallReportInterval)
@@ -97,5 +97,5 @@ func TestWatchWithAnEpochGetsItsDelayInANotice(t *testing.T) {
 	var notice single.Notice
 	require.NoError(t, errors.Join(err, response.Body.Close(), codec.Decode(body, &notice)))
 	require.Nil(t, notice.ClosingHash, "the epoch is open")
-	require.GreaterOrEqual(t, notice.DelayMillis, uint64(minWatchDelay.Milliseconds()))
+	require.GreaterOrEqual(t, notice.DelayMillis, uint64(waiting.MinNoticeDelay.Milliseconds()))
 }

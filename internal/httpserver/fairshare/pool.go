@@ -75,6 +75,11 @@ func (p *Pool) NewLease(source Source, revoke func()) *Lease {
 	return &Lease{pool: p, source: source, revoke: revoke}
 }
 
+// InitLease is NewLease for a zero lease that is a field of its owner.
+func (p *Pool) InitLease(lease *Lease, source Source, revoke func()) {
+	*lease = Lease{pool: p, source: source, revoke: revoke}
+}
+
 // Resize sets the lease's size, which must be positive. It reports false, and leaves the size unchanged, if the
 // source has used up its share or the lease has ended.
 func (l *Lease) Resize(size int64) bool { return l.resize(size, true) }

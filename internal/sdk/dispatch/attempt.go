@@ -44,16 +44,12 @@ type Attempt struct {
 
 // startAttempt gives the attempt those of batch that have no owner.
 func (l *Lane) startAttempt(now time.Time, selected *route, batch []*Transfer) *Attempt {
-	isDeferred := !l.deferredAt.IsZero()
 	a := &Attempt{
-		Gateway: selected.Gateway, Transfers: batch, IsDeferred: isDeferred,
-		KeepsDatagrams: now.Sub(selected.deferredAt) < deferralLifetime, ReadsArchive: l.parent != nil, lane: l, route: selected,
-		isAnswered: make([]bool, len(batch)), unansweredCount: len(batch), jitter: 1 + l.random.Float64()/4,
+		Gateway: selected.Gateway, Transfers: batch, IsDeferred: !l.deferredAt.IsZero(), ReadsArchive: l.parent != nil, lane: l,
+		route: selected, isAnswered: make([]bool, len(batch)), unansweredCount: len(batch), jitter: 1 + l.random.Float64()/4,
 		startedAt: now, closesAt: now.Add(maxLifetime), overloadCount: l.overloadCount, followsSilence: l.timeoutCount > 0,
 	}
-	a.UsesDatagrams = l.profile.usesDatagrams && selected.HasTicket(now) &&
-		(isDeferred || !slices.ContainsFunc(l.attempts, (*Attempt).IsUnanswered))
-	a.hasDatagrams = a.UsesDatagrams
+	a.selectTransport(now)
 	for _, transfer := range batch {
 		if transfer.attempt == nil {
 			a.ownTransfer(transfer)
@@ -131,10 +127,12 @@ func (a *Attempt) HandleStage(now time.Time, stage Stage) {
 	}
 }
 
-// HandleConfirmation records that the gateway has the request. That proves nothing, so the timeout continues.
+// HandleConfirmation records that the gateway has the request. That proves nothing, so the timeout does not restart.
 func (a *Attempt) HandleConfirmation(now time.Time) {
 	if a.recordMessage(); a.isCurrent() && a.stage < StageWaiting {
-		a.stage = StageWaiting
+		if a.stage = StageWaiting; a.hasDatagrams {
+			a.recordReply(now)
+		}
 		a.recordSending(now)
 	}
 }

@@ -17,12 +17,6 @@ const (
 	minOverloadDelay = 500 * time.Millisecond
 	// These bound the delay of a transfer that all gateways have refused. One gateway can request more only for itself.
 	minRefusalDelay, maxRefusalDelay = 250 * time.Millisecond, time.Second
-	// maxDatagramDeferral is the time after an overload reply in which no gateway gets a handshake. A faulty gateway could otherwise
-	// keep a phone that has no other ticket from the others.
-	maxDatagramDeferral = 1500 * time.Millisecond
-	// deferralLifetime is the time after a gateway's overload reply in which its silence causes no handshake with it. It exceeds the
-	// longest retry delay. A later silence can mean that the phone has moved to a network that blocks UDP.
-	deferralLifetime = 20 * time.Second
 	// fundsTimeout is the time for which a refusal for lack of funds needs every gateway's word. Only one of them may have the
 	// block with a credit that the caller has just verified.
 	fundsTimeout = 6 * time.Second
@@ -76,7 +70,7 @@ func (a *Attempt) HandleRefusal(now time.Time, index int, refusal *Failure, isSu
 
 func (a *Attempt) delayTransfer(now time.Time, transfer *Transfer, delay time.Duration) {
 	delay = scaleDuration(delay, a.jitter)
-	if remaining := a.lane.deferredAt.Add(maxDatagramDeferral).Sub(now); remaining > 0 {
+	if remaining := a.lane.findHandshakeTime(now).Sub(now); remaining > 0 {
 		delay = min(delay, remaining)
 	}
 	transfer.notBefore = pickLatest(transfer.notBefore, now.Add(delay))
@@ -100,7 +94,7 @@ func (a *Attempt) recordRefusal(now time.Time, refusal *Failure) time.Duration {
 	if isOverload || isSenderLimit {
 		a.route.limitWindow()
 	}
-	if isOverload && a.hasDatagrams {
+	if a.route.hasReplied = a.route.hasReplied && isOverload; isOverload && a.hasDatagrams {
 		if a.route.deferredAt = now; l.deferredAt.IsZero() {
 			l.deferredAt = now
 		}
@@ -146,7 +140,7 @@ func (a *Attempt) applyRefusal(now time.Time, transfer *Transfer, refusal *Failu
 func (a *Attempt) HandleFailure(now time.Time, failure *Failure) {
 	if a.isCurrent() && !a.IsComplete() {
 		l := a.lane
-		l.hasFailed = l.hasFailed || !a.isRetry
+		l.hasFailed, a.route.hasReplied = l.hasFailed || !a.isRetry, false
 		l.shortenPostponement(now, a, l.drawDuration(maxReconnectDelay))
 		delay := a.recordFailure(now, failure)
 		for index, transfer := range a.Transfers {

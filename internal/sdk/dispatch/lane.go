@@ -223,11 +223,11 @@ func (l *Lane) finishTransfer(transfer *Transfer) {
 // get a probe in turn.
 func (l *Lane) findAvailableBits(now time.Time) uint64 {
 	var availableBits, probedBits uint64
-	isBusy := false
+	isBusy, handshakeAt := false, l.findHandshakeTime(now)
 	for _, other := range l.routes {
 		isBusy = isBusy || len(other.attempts) > 0
 		switch {
-		case !l.deferredAt.IsZero() && !other.HasTicket(now) && !l.isDue(now, l.deferredAt.Add(maxDatagramDeferral)):
+		case !handshakeAt.IsZero() && !other.HasTicket(now) && !l.isDue(now, handshakeAt):
 		case l.isDue(now, other.retryAt):
 			availableBits |= other.bit
 		case l.isDue(now, other.requestedUntil):

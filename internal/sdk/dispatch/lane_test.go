@@ -19,6 +19,7 @@ var (
 	connectionLost = &Failure{Err: errors.New("connection lost")}
 	overloaded     = &Failure{IsRefusal: true, Code: api.RefusalCode_REFUSAL_CODE_OVERLOADED, RetryAfter: minOverloadDelay}
 	wrongKey       = &Failure{IsRefusal: true, Code: api.RefusalCode_REFUSAL_CODE_WRONG_KEY}
+	pending        = &Failure{IsRefusal: true, Code: api.RefusalCode_REFUSAL_CODE_PENDING, RetryAfter: time.Second}
 	skipped        = &Failure{IsRefusal: true, Code: api.RefusalCode_REFUSAL_CODE_ARCHIVE_SKIPPED}
 )
 
@@ -191,11 +192,46 @@ func TestOverloadRepliesKeepAPhoneFromGatewaysWithoutATicketOnlyBriefly(t *testi
 	}
 }
 
+func TestPhoneWhoseGatewaysReplyWithoutAResultPostponesItsHandshakes(t *testing.T) {
+	for seed := range uint64(40) {
+		ticketCount, isOverloaded := 2+int(seed%2), seed%4 < 2
+		f, attempt := startPhone(4, ticketCount, seed)
+		for ; attempt.UsesDatagrams; attempt, _ = f.awaitAttempt() {
+			if attempt.HandleConfirmation(f.now); isOverloaded {
+				attempt.HandleRefusal(f.now, 0, overloaded, false)
+			}
+		}
+		require.False(t, attempt.Gateway.HasTicket(f.now))
+		waited, expected := f.now.Sub(f.started[0].startedAt), time.Duration(ticketCount-1)*operatorDeferral
+		require.True(t, waited >= expected && waited < expected+time.Second, "seed %d: %s", seed, waited)
+	}
+}
+
+func TestGatewaysThatFailAfterTheirRepliesPostponeNoHandshake(t *testing.T) {
+	for seed := range uint64(20) {
+		f, attempt := startPhone(3, 2, seed)
+		for ; attempt.UsesDatagrams; attempt, _ = f.awaitAttempt() {
+			attempt.HandleConfirmation(f.now)
+			attempt.HandleRefusal(f.now, 0, pending, false)
+		}
+		require.Equal(t, f.started[0].startedAt, f.now)
+	}
+}
+
+func TestSilenceOfOneGatewayBesideAnothersReplyCausesNoHandshake(t *testing.T) {
+	f, first := startPhone(3, 3, 0)
+	first.HandleConfirmation(f.now)
+	second, delay := f.awaitAttempt()
+	require.Equal(t, Phone.stageTimeouts[StageWaiting], delay)
+	third, _ := f.awaitAttempt()
+	require.True(t, second.IsUnanswered() && third.UsesDatagrams)
+}
+
 func TestUnansweredDatagramIsHedgedOverHTTPS(t *testing.T) {
 	f, first := startPhone(3, 3, 0)
 	hedge, delay := f.awaitAttempt()
 	require.True(t, first.UsesDatagrams && !hedge.UsesDatagrams && hedge.Gateway != first.Gateway)
-	require.Equal(t, Phone.stageTimeouts[StageConnecting], delay)
+	require.Equal(t, Phone.datagramTimeout, delay)
 }
 
 func TestPhoneStartsAtTheGatewayWithTheBestHistory(t *testing.T) {

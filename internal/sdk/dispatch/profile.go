@@ -25,9 +25,11 @@ const (
 type Profile struct {
 	// An attempt times out after its stage's timeout, or latencyFactor times the lane's latency if that is longer, plus two round trips.
 	// From the second round of timeouts on, that doubles up to maxTimeout.
-	stageTimeouts  [StageDebited + 1]time.Duration
-	initialLatency time.Duration
-	maxTimeout     time.Duration
+	stageTimeouts [StageDebited + 1]time.Duration
+	// datagramTimeout replaces that of StageConnecting until the first reply to a datagram. It is 0 without datagrams.
+	datagramTimeout time.Duration
+	initialLatency  time.Duration
+	maxTimeout      time.Duration
 	// maxAge moves transfers that a gateway leaves unresolved while it responds to others.
 	maxAge time.Duration
 	// The delays after failures grow up to these.
@@ -37,7 +39,6 @@ type Profile struct {
 	maxBatchTransfers int
 	maxRouteAttempts  int
 	sentStage         Stage // From this stage on, the gateway may hold the request.
-	usesDatagrams     bool
 }
 
 var (
@@ -46,11 +47,11 @@ var (
 	Phone = Profile{
 		stageTimeouts: [...]time.Duration{500 * time.Millisecond, 450 * time.Millisecond, 700 * time.Millisecond, 1500 * time.Millisecond},
 		maxTimeout:    30 * time.Second, maxRetryDelay: 500 * time.Millisecond, maxOverloadDelay: 5 * time.Second,
-		maxBatchTransfers: 1, maxRouteAttempts: 1, sentStage: StageWaiting, usesDatagrams: true,
+		maxBatchTransfers: 1, maxRouteAttempts: 1, sentStage: StageWaiting, datagramTimeout: 300 * time.Millisecond,
 	}
 	// Browser is Phone with fetch, which shows no stages.
 	Browser = Phone.derive(func(p *Profile) {
-		p.stageTimeouts[StageConnecting], p.sentStage, p.usesDatagrams = 1500*time.Millisecond, StageConnecting, false
+		p.stageTimeouts[StageConnecting], p.sentStage, p.datagramTimeout = 1500*time.Millisecond, StageConnecting, 0
 	})
 	// Submissions sends batches over open connections.
 	Submissions = Profile{

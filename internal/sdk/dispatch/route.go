@@ -35,6 +35,7 @@ type Gateway interface {
 // History is how a gateway has served the client's other requests.
 type History struct {
 	IsFailing, IsConnected bool
+	HasReplied             bool          // By datagram, and recently.
 	Latency                time.Duration // Of its newest result, or 0.
 }
 
@@ -53,6 +54,7 @@ type route struct {
 	backoff        time.Duration // 0 unless the gateway has failed since that result.
 	retryAt        time.Time
 	requestedUntil time.Time // The gateway has asked for no request before this time.
+	hasReplied     bool      // By datagram, with nothing but confirmations and overloads since.
 	needsRetry     bool      // Its newest attempt has failed: see Lane.retryFailedRoute.
 	deferredAt     time.Time // Of its newest overload reply by datagram.
 	watchCount     int

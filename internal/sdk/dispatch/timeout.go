@@ -38,6 +38,7 @@ type progress struct {
 	timeoutAt                                 time.Time
 	probeAt                                   time.Time // The end of the delay after the newest failure.
 	deferredAt                                time.Time // Of the first overload that was reported by datagram, or zero.
+	firstReplyAt, repliedAt                   time.Time // Of the first and the newest attempt's first reply by datagram, or zero.
 
 	waitingSince, searchCheckedAt time.Time
 	hasFailed                     bool // Since searchCheckedAt.
@@ -60,6 +61,9 @@ func (a *Attempt) recordProgress(now time.Time) {
 
 func (a *Attempt) enterStage(now time.Time, stage Stage) {
 	a.stage, a.timeout, a.timerAt, a.roundTrip = stage, a.lane.profile.stageTimeouts[stage], now, a.lane.findRoundTrip()
+	if a.IsUnanswered() {
+		a.timeout = a.lane.profile.datagramTimeout
+	}
 	if stage >= a.lane.profile.sentStage {
 		a.recordSending(now)
 	}
@@ -95,6 +99,9 @@ func (a *Attempt) computeMaxTimeout() time.Duration { return a.lane.profile.maxT
 func (a *Attempt) findTimeoutTime() time.Time {
 	silentSince := pickLatest(a.timerAt, a.route.progressAt)
 	latest := silentSince.Add(a.computeMaxTimeout())
+	if handshakeAt := a.lane.findHandshakeTime(a.timerAt); handshakeAt.After(a.timerAt) && handshakeAt.Before(latest) {
+		latest = handshakeAt
+	}
 	if usual := pickLatest(silentSince, a.lane.resumedAt).Add(a.computeTimeout()); !a.lane.isSilent && usual.Before(latest) {
 		return usual
 	}
@@ -150,7 +157,7 @@ func (a *Attempt) handleTimeout(now time.Time) {
 		if isNewRound {
 			l.timeoutCount, l.timeoutAt = l.timeoutCount+1, now
 		}
-		if isNewRound && l.isSearchRound(now) {
+		if isNewRound && l.isSearchRound(now) && !l.findHandshakeTime(now).After(a.timerAt) {
 			l.driver.SearchGateways(true)
 			a.timerAt = now
 			break

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// resultDelay is the time beyond a round trip after which a request without a reply is repeated. A running shard certifies sooner.
-	resultDelay = 250 * time.Millisecond
+	// resultDelay is the time beyond a round trip after which a request without a reply is repeated. A gateway with slower results
+	// confirms each request at once.
+	resultDelay = 200 * time.Millisecond
 	// fragmentDelay is the time in which the rest of a reply arrives, unless it is lost.
 	fragmentDelay = 30 * time.Millisecond
 	// A request that the gateway has confirmed is repeated at doubling intervals, because the push of its result can be lost.
@@ -77,7 +78,7 @@ func (e *Exchange) Tick(now time.Time) ([]byte, error) {
 		return nil, ErrTimeout
 	}
 	timeout := e.roundTripTime + resultDelay
-	if e.hasReply && !e.isPrompt && (e.request.StalledEpoch > 0 || e.request.Watch != nil) {
+	if e.hasReply && !e.isPrompt && (!e.stalledUntil.IsZero() || e.request.Watch != nil) {
 		// A gateway that is pushing the results of a stall reads late, and quick repetitions would multiply its backlog.
 		timeout = e.roundTripTime + failover.AddJitter(maxPollInterval)
 	} else if e.unansweredCount > 0 {
@@ -92,13 +93,10 @@ func (e *Exchange) Tick(now time.Time) ([]byte, error) {
 	return datagram.SealRequest(&e.grant, &e.id, &e.request)
 }
 
-// Poll makes the next request due at once.
-func (e *Exchange) Poll(now time.Time) { e.sendAt = now }
-
 // RecordStall spaces the requests until expiresAt, because the caller has verified a stall report of epoch.
 func (e *Exchange) RecordStall(now time.Time, epoch uint64, expiresAt time.Time) {
-	if e.stalledUntil = expiresAt; e.request.StalledEpoch != epoch+1 { // The gateway then sends the epoch's end with the result.
-		e.request.StalledEpoch, e.sendAt = epoch+1, now
+	if e.stalledUntil = expiresAt; e.request.NextEpoch != epoch+1 { // The gateway then sends the epoch's end with the result.
+		e.request.NextEpoch, e.sendAt = epoch+1, now
 	} else if e.unansweredCount == 0 && !e.isPrompt {
 		e.schedulePoll(now)
 	}
@@ -150,7 +148,7 @@ func (e *Exchange) filterMessages(now time.Time, reply *datagram.Reply) (isIncom
 	case reply.Stage == datagram.StageFinal, reply.Stage == datagram.StageCredited && hasResult:
 		e.isDone = true
 	case reply.Stage == datagram.StageDebited && !hasResult:
-		e.request.HasResult, e.request.StalledEpoch, e.pollInterval = true, 0, minPollInterval
+		e.request.HasResult, e.stalledUntil, e.pollInterval = true, time.Time{}, minPollInterval
 	case reply.Stage == datagram.StageWaiting && !hasResult && len(reply.Messages) > 0 && now.Sub(e.reportedAt) >= minReportInterval:
 		e.reportedAt = now
 	default:

@@ -109,7 +109,7 @@ func TestOnlyAVerifiedStallSpacesThePolls(t *testing.T) {
 	expiresAt := f.now.Add(18 * time.Second)
 	f.RecordStall(f.now, 4, expiresAt)
 	sent := f.awaitRequest()
-	require.True(t, sent.delay == 0 && sent.StalledEpoch == 5)
+	require.True(t, sent.delay == 0 && sent.NextEpoch == 5)
 	f.deliver(datagram.StageWaiting)
 	require.InDelta(t, 9.5, f.awaitRequest().delay.Seconds(), 1.5)
 	for f.now.Before(expiresAt) {

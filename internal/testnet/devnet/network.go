@@ -255,8 +255,10 @@ func (n *Network) buildConfig(node *Node, placement Placement) (*config.Node, er
 	if node.Role == RoleGateway {
 		settings.APIListen = config.DeriveListenAddress(formatAddress(placement.Host, 2))
 		settings.Gateway.Network = n.ClientConfigPath()
-		if net.ParseIP(placement.Host).IsLoopback() { // The UDP port of the API's number is its reservation.
+		if placement.Host == reservationHost { // The UDP port of the API's number is its reservation.
 			settings.Gateway.DatagramListen = net.JoinHostPort(placement.Host, "0")
+		} else if net.ParseIP(placement.Host).IsLoopback() { // Without a certificate, the default serves no datagrams.
+			settings.Gateway.DatagramListen = settings.APIListen
 		}
 	}
 	if n.HasArchive {

@@ -14,7 +14,7 @@ const (
 	localPortCount = lastLocalPort - firstLocalPort + 1
 )
 
-// portAllocator reserves a TCP port by holding the UDP port of the same number. Concurrent networks
+// portAllocator reserves a TCP port by holding the UDP port of the same number at reservationHost. Concurrent networks
 // therefore never choose the same port, and a reservation ends with its process.
 type portAllocator struct {
 	nextPort     int // Zero before the first search.
@@ -54,7 +54,7 @@ func (a *portAllocator) reserveRangeAt(firstPort, count int) error {
 
 func (a *portAllocator) reservePort(port int) error {
 	host := net.ParseIP(loopbackHost)
-	reservation, err := net.ListenUDP("udp4", &net.UDPAddr{IP: host, Port: port})
+	reservation, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.ParseIP(reservationHost), Port: port})
 	if err != nil {
 		return err
 	}

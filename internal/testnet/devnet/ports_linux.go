@@ -10,6 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// reservationHost leaves the UDP ports of loopbackHost to the gateways.
+const reservationHost = "127.0.0.2"
+
 // excludeFromEphemeralPorts binds a TCP socket that never listens. Until it is closed, the kernel gives the port to
 // no outgoing connection, whatever ip_local_port_range is. SO_REUSEADDR still lets a node listen on it.
 func excludeFromEphemeralPorts(address *net.TCPAddr) (io.Closer, error) {

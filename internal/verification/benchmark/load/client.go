@@ -73,9 +73,10 @@ func (e Environment) selectGateways(listIndexes func(shard int) []int) *client.N
 // NewClient returns a client in the region of homeShard. It never blocks a submission.
 func (e Environment) NewClient(homeShard int) (*client.Client, error) {
 	return client.New(e.selectGateways(e.Scenario.ListLoadGateways), client.Options{
-		DialGateway: e.newDialer(homeShard, latency.Dialer{}),
-		MaxPending:  benchmark.MaxRows,
-		TLSConfig:   e.authority.NewClientConfig(),
+		DialGateway:   e.newDialer(homeShard, latency.Dialer{}),
+		DialDatagrams: e.newDatagramDialer(homeShard, latency.Dialer{}), DisableDatagrams: e.hasLyingGateways(),
+		MaxPending: benchmark.MaxRows,
+		TLSConfig:  e.authority.NewClientConfig(),
 	})
 }
 

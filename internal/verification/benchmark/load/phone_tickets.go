@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nalora/nalora/client"
+	"github.com/nalora/nalora/internal/testnet/latency"
 	"github.com/nalora/nalora/internal/verification/benchmark"
 	"github.com/nalora/nalora/internal/verification/benchmark/workload"
 	"github.com/nalora/nalora/lightclient"
@@ -86,16 +87,23 @@ func (g *Generator) fetchTickets(ctx context.Context, row *workload.Row, first i
 	return store.data, nil
 }
 
-// configureDatagrams sets the datagram options of the native phone that sends row. The proxy of a lying gateway has no UDP port.
+// configureDatagrams sets the datagram options of the native phone that sends row.
 func (g *Generator) configureDatagrams(row *workload.Row, options *client.Options) {
-	link, homeShard := g.phones.link, g.Scenario.Network.GetShard(row.Sender)
-	options.DisableDatagrams = slices.ContainsFunc(g.Scenario.Faults, func(fault benchmark.Fault) bool {
-		return fault.Type == benchmark.FaultFalsify
-	})
+	link := g.phones.link
 	if row.PhoneKind == benchmark.PhoneUDPBlocked {
 		link.IsLost = func() bool { return true }
 	}
-	options.DialDatagrams = func(ctx context.Context, gateway client.Gateway, address string) (net.Conn, error) {
-		return g.addRegionDelay(homeShard, gateway, link).DialDatagrams(ctx, address)
+	options.DisableDatagrams = g.hasLyingGateways()
+	options.DialDatagrams = g.newDatagramDialer(g.Scenario.Network.GetShard(row.Sender), link)
+}
+
+// hasLyingGateways disables datagrams, because the proxy of a lying gateway has no UDP port.
+func (e Environment) hasLyingGateways() bool {
+	return slices.ContainsFunc(e.Scenario.Faults, func(fault benchmark.Fault) bool { return fault.Type == benchmark.FaultFalsify })
+}
+
+func (e Environment) newDatagramDialer(homeShard int, link latency.Dialer) dialFunc {
+	return func(ctx context.Context, gateway client.Gateway, address string) (net.Conn, error) {
+		return e.addRegionDelay(homeShard, gateway, link).DialDatagrams(ctx, address)
 	}
 }

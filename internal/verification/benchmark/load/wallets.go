@@ -122,17 +122,20 @@ func (g *WalletGroup) wakeWallet(
 	ctx context.Context, clock record.Clock, network *client.Network, wallet *sleepingWallet,
 	mode protocol.ChainMode, byteCount *atomic.Int64, read *record.BalanceRead,
 ) error {
-	dial := g.newDialer(g.Scenario.Network.GetShard(wallet.Account), latency.Dialer{})
-	sdk, err := client.New(network, client.Options{
-		Mode: mode, Checkpoints: &walletStore{&lightclient.Checkpoint{Network: g.Network.ID, Document: *wallet.document}},
-		TLSConfig: g.authority.NewClientConfig(),
-		DialGateway: func(ctx context.Context, gateway client.Gateway, address string) (net.Conn, error) {
+	countBytes := func(dial dialFunc) dialFunc {
+		return func(ctx context.Context, gateway client.Gateway, address string) (net.Conn, error) {
 			connection, err := dial(ctx, gateway, address)
 			if err != nil {
 				return nil, err
 			}
 			return &countingConnection{connection, byteCount}, nil
-		},
+		}
+	}
+	homeShard := g.Scenario.Network.GetShard(wallet.Account)
+	sdk, err := client.New(network, client.Options{
+		Mode: mode, Checkpoints: &walletStore{&lightclient.Checkpoint{Network: g.Network.ID, Document: *wallet.document}},
+		TLSConfig: g.authority.NewClientConfig(), DialGateway: countBytes(g.newDialer(homeShard, latency.Dialer{})),
+		DialDatagrams: countBytes(g.newDatagramDialer(homeShard, latency.Dialer{})), DisableDatagrams: g.hasLyingGateways(),
 	})
 	if err != nil {
 		return err

@@ -1,19 +1,19 @@
-package datagramserver
+package waiting
 
 import (
 	"runtime"
 	"sync"
 )
 
-// workerTurn is the number of replies after which a worker lets the event loop run.
+// workerTurn is the number of updates after which a worker lets the event loop and the receivers run.
 const workerTurn = 64
 
-// readyQueue holds the exchanges that have something to push. An exchange is in it at most once per outcome, so the table bounds it.
+// readyQueue holds the entries that have something to push. An entry is in it at most once per outcome, so the table bounds it.
 type readyQueue struct {
 	mutex   sync.Mutex
 	changed sync.Cond
 	// Notices go first, because they are short and a client cannot verify its result without them.
-	notices, results []*exchange
+	notices, results []*Entry
 	isClosed         bool
 }
 
@@ -23,7 +23,7 @@ func newReadyQueue() *readyQueue {
 	return q
 }
 
-func (q *readyQueue) pushResult(ready *exchange) {
+func (q *readyQueue) pushResult(ready *Entry) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.results = append(q.results, ready); len(q.results)%workerTurn == 1 {
@@ -31,15 +31,15 @@ func (q *readyQueue) pushResult(ready *exchange) {
 	}
 }
 
-func (q *readyQueue) pushNotices(watches []*exchange) {
+func (q *readyQueue) pushNotices(watches []*Entry) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.notices = append(q.notices, watches...)
 	q.changed.Broadcast()
 }
 
-// takeTurn waits for exchanges, and appends up to workerTurn of them to turn. It appends none after close.
-func (q *readyQueue) takeTurn(turn []*exchange) []*exchange {
+// takeTurn waits for entries, and appends up to workerTurn of them to turn. It appends none after close.
+func (q *readyQueue) takeTurn(turn []*Entry) []*Entry {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for len(q.notices)+len(q.results) == 0 && !q.isClosed {
@@ -65,8 +65,8 @@ func (q *readyQueue) close() {
 	q.changed.Broadcast()
 }
 
-func (s *Server) runWorker() {
-	for turn := s.queue.takeTurn(nil); len(turn) > 0; turn = s.queue.takeTurn(turn[:0]) {
+func (t *Table) runWorker() {
+	for turn := t.queue.takeTurn(nil); len(turn) > 0; turn = t.queue.takeTurn(turn[:0]) {
 		for _, ready := range turn {
 			ready.advance()
 		}
