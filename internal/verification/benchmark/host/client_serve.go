@@ -188,7 +188,7 @@ func (s *clientServer) runLoad(ctx context.Context, environment load.Environment
 		s.logger.Warn("starting without every connection", "error", err)
 	}
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
-	runtime.GC() // The setup has left garbage.
+	prefaultHeap(share.EstimatedCores)
 	// Each idle thread is woken for every few packets, which costs more than handling them.
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(minLoadThreads, min(s.CoreCount, int(2*share.EstimatedCores)+2))))
 	clock, err := s.waitForStart()
@@ -214,6 +214,17 @@ func (s *clientServer) runLoad(ctx context.Context, environment load.Environment
 	result.Pauses, result.MaxRSSBytes, s.record.Loads = pauses, meter.ReadMaxRSS(), []*record.Load{result}
 	result.IDsHash, err = record.WriteIDs(s.PathPrefix+record.IDsExtension, generator.GetIDs())
 	return err
+}
+
+// prefaultHeap maps memory for the first seconds of the load. A virtual machine's first access to a page costs as much as a transfer,
+// and the backlog that this causes needs further memory.
+func prefaultHeap(estimatedCores float64) {
+	runtime.GC()
+	memory := make([]byte, int(min(1, estimatedCores)*2*ballastBytes))
+	for offset := 0; offset < len(memory); offset += os.Getpagesize() {
+		memory[offset] = 1
+	}
+	runtime.GC()
 }
 
 // measureActivity records what this process does in the load period.

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/verification/benchmark"
@@ -14,8 +15,8 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// maxConcurrentConnects bounds the clients that connect at a time, so that their handshakes do not time out.
-const maxConcurrentConnects = 32
+// maxConcurrentHandshakes bounds the connections that open at a time, so that they do not time out.
+const maxConcurrentHandshakes = 1024
 
 // clientSet holds the long-lived clients of one load process: one per region, and then one per firm.
 type clientSet struct {
@@ -87,10 +88,17 @@ func (s *clientSet) getCheckpoint(shard int) (*lightclient.Checkpoint, error) {
 
 func (s *clientSet) prepare(ctx context.Context) error {
 	var group errgroup.Group
-	group.SetLimit(maxConcurrentConnects)
+	handshakes := semaphore.NewWeighted(maxConcurrentHandshakes)
 	for index, sdk := range s.clients {
 		if sdk != nil {
-			group.Go(func() error { return retryUntilDone(ctx, func() error { return sdk.Prepare(ctx, s.routes[index]...) }) })
+			group.Go(func() error {
+				count := int64(min(maxConcurrentHandshakes, len(s.routes[index])*s.network.GatewaysPerShard))
+				if err := handshakes.Acquire(ctx, count); err != nil {
+					return err
+				}
+				defer handshakes.Release(count)
+				return retryUntilDone(ctx, func() error { return sdk.Prepare(ctx, s.routes[index]...) })
+			})
 		}
 	}
 	if err := group.Wait(); err != nil {

@@ -122,6 +122,7 @@ type Load struct {
 	LimitedRows   []int
 	MaxPhoneCount int64 // The most phones that were open at once.
 	MaxRSSBytes   int64
+	IsUnprepared  bool  // It lacked a connection or a phone's ticket at the start.
 	ThreadCount   int   // Its GOMAXPROCS.
 	CPUMicros     int64 // From the start to the end of the drain.
 }

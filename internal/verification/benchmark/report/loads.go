@@ -9,7 +9,7 @@ import (
 	"github.com/nalora/nalora/internal/verification/benchmark/workload"
 )
 
-// A load process is slow if it is lost, if a phone lacked a connection, or beyond one of these.
+// A load process is slow if it is lost or unprepared, if a phone lacked a connection, or beyond one of these.
 const (
 	maxSendLagP99Millis = 100
 	maxPauseMillis      = 250
@@ -22,6 +22,8 @@ type Load struct {
 	Host   string            `json:"host"`
 	IsLost bool              `json:"lost"`
 	IsSlow bool              `json:"slow"`
+	// IsUnprepared means that the setup did not leave it time for its connections and tickets.
+	IsUnprepared bool `json:"unprepared"`
 	// UnsentCount counts the rows that it had not submitted by the end of the drain.
 	RowCount    int          `json:"rows"`
 	UnsentCount int          `json:"unsent_rows"`
@@ -69,8 +71,9 @@ func buildLoads(h *history.History) []Load {
 				load.LongestPause = max(load.LongestPause, toMillis(pause.EndMicros-pause.BeginMicros))
 			}
 		}
-		load.IsSlow = load.IsLost || load.UnsentCount+load.LimitedCount > 0 || load.SendLag.P99 > maxSendLagP99Millis ||
-			load.LongestPause > maxPauseMillis || load.StolenShare > maxStolenShare
+		load.IsUnprepared = observed.IsUnprepared
+		load.IsSlow = load.IsLost || load.IsUnprepared || load.UnsentCount+load.LimitedCount > 0 ||
+			load.SendLag.P99 > maxSendLagP99Millis || load.LongestPause > maxPauseMillis || load.StolenShare > maxStolenShare
 	}
 	return loads
 }
@@ -88,6 +91,9 @@ func (l *Load) describeDelay() string {
 	}
 	text := fmt.Sprintf("sent up to %s ms late (p99 %s), could not run for %s ms (longest %s), %s stolen",
 		l.SendLag.Max, l.SendLag.P99, l.Paused, l.LongestPause, formatPercent(l.StolenShare))
+	if l.IsUnprepared {
+		text = "unprepared at the start, so allow more time for the setup; " + text
+	}
 	if l.UnsentCount > 0 {
 		text += fmt.Sprintf("; %d rows unsent", l.UnsentCount)
 	}

@@ -11,6 +11,9 @@ import (
 // The load's CPU time for each kind of work, in microseconds. A batch is one request with its packets and its responses.
 const rowCost, batchCost, phoneCost, readCost = 12, 130, 500, 90
 
+// connectionCost is the weight of a long-lived connection, which the garbage collector scans. It also keeps a process below 7,500.
+const connectionCost = 400
+
 // The SDK's shortest intervals between two batches of one client to one shard.
 const submissionInterval, creditInterval = 5 * time.Millisecond, 20 * time.Millisecond
 
@@ -41,14 +44,24 @@ func (t *cellTraffic) computeWeight(seconds, sharingCount float64) float64 {
 	return (float64(t.phoneCount*phoneCost+(t.batchedCount+t.forwardCount)*rowCost) + batchCount*batchCost) / seconds
 }
 
+// countShards returns the number of shards that the client of the batched rows contacts.
+func (t *cellTraffic) countShards() int {
+	shardCount := min(1, t.batchedCount)
+	for _, count := range t.creditCounts {
+		shardCount += min(1, count)
+	}
+	return shardCount
+}
+
 // closePeriod raises the weights to those of traffic, which covers length, and clears it.
 func (c *census) closePeriod(s *benchmark.Scenario, traffic []cellTraffic, length time.Duration) {
 	for cell := range traffic {
-		sharingCount := float64(walletCells)
+		sharingCount, connectionCount := float64(walletCells), 0
 		if cell%cellsPerShard < firmCells && s.Load.FirmClients {
-			sharingCount = 1
+			sharingCount, connectionCount = 1, traffic[cell].countShards()*s.Network.GatewaysPerShard
 		}
-		c.weights[cell] = max(c.weights[cell], int64(math.Ceil(traffic[cell].computeWeight(max(1, length.Seconds()), sharingCount))))
+		weight := int64(math.Ceil(traffic[cell].computeWeight(max(1, length.Seconds()), sharingCount)))
+		c.weights[cell] = max(c.weights[cell], weight+int64(connectionCount*connectionCost))
 	}
 	clear(traffic)
 }

@@ -94,7 +94,7 @@ func TestSharesAreBalancedAndComplete(t *testing.T) {
 	var accounts []uint32
 	for index := range processCount {
 		share := partition.BuildShare(index)
-		assert.InEpsilon(t, len(whole.Rows)/processCount, len(share.Rows), 0.25)
+		assert.InEpsilon(t, whole.EstimatedCores/processCount, share.EstimatedCores, 0.1)
 		hasOtherOwner := func(row workload.Row) bool { return partition.GetOwner(row.Sender) != index }
 		assert.Equal(t, slices.DeleteFunc(slices.Collect(schedule.ListRows()), hasOtherOwner), share.Rows)
 		rowCount += len(share.Rows)
@@ -234,7 +234,7 @@ func TestPhonesOfAStalledShardGetProcessesOfTheirOwn(t *testing.T) {
 	assert.Greater(t, processCount, 4)
 	assert.Less(t, slices.Max(waitingCounts), 6000)
 	_, unstalled := newSchedule(t, "load.phone_share=0.9", "load.rate=8000")
-	assert.Equal(t, 1, unstalled.CountLoadProcesses())
+	assert.Equal(t, 2, unstalled.CountLoadProcesses())
 }
 
 func TestAccountSetRanksItsAccounts(t *testing.T) {
