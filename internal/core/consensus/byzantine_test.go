@@ -278,6 +278,19 @@ func TestOneSenderCannotFillTheBufferOfTheNextEpoch(t *testing.T) {
 	assert.Len(t, node.engine.earlyMessages.messages, 1+maxEarlyMessagesPerSender)
 }
 
+func TestLeaderMayFillMoreOfTheBufferOfTheNextEpoch(t *testing.T) {
+	for payloadBytes, expectedCount := range map[int]int{1: 2 * maxQueuedProposals, 1 << 20: MaxProposalBytes>>20 - 1} {
+		c, node := startSingleNode(t)
+		node.engine.epoch.view = GetFirstView(1)
+		leader := c.nodes[node.engine.epoch.getLeaderIndex(node.engine.epoch.view)]
+		for range expectedCount + 5 {
+			message := &Message{Sender: SenderStatus{Epoch: 1, View: 1}, Proposal: &Proposal{Payload: make([]byte, payloadBytes)}}
+			require.NoError(t, node.receiveMessage(leader, message))
+		}
+		assert.Len(t, node.engine.earlyMessages.messages, expectedCount)
+	}
+}
+
 func TestFalseEpochClaimsHideNoHonestOne(t *testing.T) {
 	c, node := startSingleNode(t)
 	c.RunFor(time.Millisecond)

@@ -23,7 +23,7 @@ func (e *Engine) holdMessage(from peer.ID, message *Message, byteCount int) (isH
 	awaitsResponse := message.PingTime != 0 || message.Pong != nil || message.ProbeNonce != 0 || message.RequestView != 0 ||
 		(message.Result != nil && message.Result.Majority != nil)
 	if !epoch.isExecutionLagging || epoch.majorityView+1 >= epoch.view || awaitsResponse || from != epoch.getLeader().id ||
-		(len(run.messages) > 0 && from != run.leader) || len(run.messages) == maxQueuedProposals || run.byteCount > MaxProposalBytes {
+		(len(run.messages) > 0 && from != run.leader) || len(run.messages) == maxHeldMessages || run.byteCount > MaxProposalBytes {
 		return false
 	}
 	run.leader, run.messages, run.byteCount = from, append(run.messages, message), run.byteCount+byteCount

@@ -66,7 +66,7 @@ func (e *Engine) recordOwnBlock(proposal *pendingProposal, execution *Execution,
 		vote:   e.newVote(proposal.view, protocol.VoteNotarize, proposal.ParentView, hash),
 		header: *execution.Header, encodeDetails: execution.EncodeDetails,
 	})
-	epoch.ownBlocks = slices.Delete(epoch.ownBlocks, 0, max(0, len(epoch.ownBlocks)-maxQueuedProposals))
+	epoch.ownBlocks = slices.Delete(epoch.ownBlocks, 0, max(0, len(epoch.ownBlocks)-maxOwnBlocks))
 }
 
 // sendResults sends each result of this leader at most once to each member. It precedes the next proposal, whose write it shares.

@@ -99,6 +99,25 @@ func TestUnneededSlowMemberStoresRunsOfBlocksAndVerifiesTwoCertificatesPerRun(t 
 	require.Equal(t, term, slow.getTerm())
 }
 
+// Certificates of other members overtake the leader's messages, also those of a term that has ended.
+func TestSlowMemberStoresTheBlocksOfALongBacklogOfProposals(t *testing.T) {
+	c, slow := startUnneededSlowCluster(t)
+	leader, resumedAt := c.getLeader(), c.Now()+2*maxHeldMessages*testBlockInterval
+	slow.isFetching = true
+	c.delayMessages(func(from, to *testNode, _ *Message) time.Duration {
+		if from == leader && to == slow {
+			return max(0, resumedAt-c.Now())
+		}
+		return 0
+	})
+	c.RunFor(resumedAt - c.Now() - time.Second)
+	height := c.finalized[len(c.finalized)-1].Header.Height
+	require.Greater(t, height, slow.tip.Certified.Header.Height+maxHeldMessages)
+	c.establishLeader(c.nodes[1])
+	c.RunFor(resumedAt - c.Now() + 2*periodicInterval)
+	require.Greater(t, slow.headers[c.finalizedHashes[height]].Height, uint64(maxHeldMessages))
+}
+
 func TestSlowMemberDoesNotVoteOnAResultWithoutAMajority(t *testing.T) {
 	c, slow := startSlowCluster(t, func(result *Result) { result.Majority = nil })
 	c.requireStall(3 * time.Second)

@@ -20,7 +20,7 @@ func (e *Engine) handleOtherEpoch(from peer.ID, message *Message, byteCount int)
 			e.laterEpochSources = append(e.laterEpochSources, from)
 		}
 		if epoch == e.epoch.number+1 {
-			e.earlyMessages.addMessage(from, message, byteCount)
+			e.earlyMessages.addMessage(from, message, byteCount, from == e.epoch.getLeader().id)
 		}
 	case message.ProbeNonce != 0 || message.RequestView != 0 || slices.ContainsFunc(message.Votes, isNullify):
 		e.sendMessage(from, &Message{})
@@ -53,7 +53,13 @@ type earlyMessageBuffer struct {
 	messages []earlyMessage
 }
 
-func (b *earlyMessageBuffer) addMessage(from peer.ID, message *Message, byteCount int) {
+// addMessage keeps more messages of the leader, which continues in the next epoch. A member that trails would otherwise download
+// the blocks of its proposals.
+func (b *earlyMessageBuffer) addMessage(from peer.ID, message *Message, byteCount int, isFromLeader bool) {
+	maxMessageCount, maxByteCount := maxEarlyMessagesPerSender, maxEarlyBytesPerSender
+	if isFromLeader {
+		maxMessageCount, maxByteCount = 2*maxQueuedProposals, MaxProposalBytes
+	}
 	senderMessageCount, senderByteCount := 1, byteCount
 	for _, early := range b.messages {
 		if early.from == from {
@@ -61,7 +67,7 @@ func (b *earlyMessageBuffer) addMessage(from peer.ID, message *Message, byteCoun
 			senderByteCount += early.byteCount
 		}
 	}
-	if senderMessageCount <= maxEarlyMessagesPerSender && senderByteCount <= maxEarlyBytesPerSender {
+	if senderMessageCount <= maxMessageCount && senderByteCount <= maxByteCount {
 		b.messages = append(b.messages, earlyMessage{from, message, byteCount})
 	}
 }

@@ -27,6 +27,9 @@ func (e *Engine) ReportOverrun(now time.Time) { e.overrun.at = now }
 // hasOverrun ends by itself in a stall, so faulty leaders cannot keep the honest ones skipped.
 func (e *Engine) hasOverrun() bool { return e.tickedAt.Sub(e.overrun.at) < paceWindow }
 
+// isBehindInput is what this validator tells the others, whatever they say of themselves.
+func (e *Engine) isBehindInput() bool { return e.epoch.isExecutionLagging || e.hasOverrun() }
+
 // isShortOfCPU reports whether this validator leaves the verification and the execution to faster members. If those are no majority,
 // the whole shard is overloaded, and that would only keep it from working ahead. One whose execution lags can execute no proposal anyway.
 func (e *Engine) isShortOfCPU() bool {

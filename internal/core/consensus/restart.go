@@ -231,7 +231,7 @@ func (e *Engine) isAbandonedView(view uint64) bool {
 	if view < e.epoch.firstView || e.isSkippedByOwnVote(view) {
 		return true
 	}
-	if view >= e.epoch.notarizedView {
+	if !ceremony.AbandonsView(&protocol.Vote{View: e.epoch.notarizedView}, max(view, 1)) { // Nor does any notarization below it.
 		return false
 	}
 	for _, state := range e.epoch.views {

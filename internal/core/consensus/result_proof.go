@@ -28,7 +28,7 @@ func (e *Engine) certifyResults() {
 		if proposal.result == nil {
 			continue
 		}
-		if !proposal.isResultCertified && e.epoch.isNotarized(proposal.view) {
+		if !proposal.isResultCertified && proposal.view < e.epoch.view {
 			hash := protocol.HashValue(&proposal.result.Header)
 			proposal.isResultCertified = hash == certifiedParentHash || e.isBlockCertified(proposal, hash)
 		}

@@ -15,6 +15,8 @@ import (
 const (
 	// fetchDelay lets a batch or a proposal arrive just after the message that names it, which is cheaper than a fetch.
 	fetchDelay = 15 * time.Millisecond
+	// backlogFetchDelay replaces it for a validator that is behind its input. It exceeds the longest time between two Ticks.
+	backlogFetchDelay = 2 * retry.MinTimeout
 	// replyBytesPerSecond bounds the replies to one peer, whose requests are a few bytes each.
 	replyBytesPerSecond = 32 << 20
 	// reservedBytesPerSecond is the part of that which each peer has for itself. All share the rest, so that a third of the
@@ -47,11 +49,12 @@ type fetcher struct {
 	endorsedBatches                           map[protocol.Hash]*missingItem
 	blocks                                    map[protocol.Hash]*blockFetch
 	entries                                   entryFetch
-	// blocksAllowedAt is the earliest time of the next request for a block.
-	blocksAllowedAt time.Time
-	isShortOfCPU    bool     // From consensus.Status.
-	orphans         []orphan // Ordered from newest to oldest.
-	recentBlocks    []orphan // The newest finalized blocks, oldest first.
+	// blocksAllowedAt and batchesAllowedAt are the earliest times of the next requests.
+	blocksAllowedAt, batchesAllowedAt time.Time
+	tickedAt                          time.Time
+	isBehindInput                     bool     // From consensus.Status.
+	orphans                           []orphan // Ordered from newest to oldest.
+	recentBlocks                      []orphan // The newest finalized blocks, oldest first.
 	// replyBudgets holds the peers that have been served recently.
 	replyBudgets map[peer.ID]*rate.Limiter
 	sharedBudget *rate.Limiter
@@ -71,12 +74,26 @@ func newFetcher(r *Replica) fetcher {
 	}
 }
 
-// getFetchDelay is longer for a validator that is short of CPU time, whose own input may still hold what it lacks.
 func (f *fetcher) getFetchDelay() time.Duration {
-	if f.isShortOfCPU {
-		return 2 * retry.MinTimeout
+	if f.isBehindInput {
+		return backlogFetchDelay
 	}
 	return fetchDelay
+}
+
+// observeProgress runs in each Tick. A validator that works through its proposals requests no block. One that is behind its input requests
+// nothing until it has run for backlogFetchDelay without progress, since a second copy of its input would put it further behind.
+func (f *fetcher) observeProgress(now time.Time, isBehindInput, hasProgressed bool) {
+	wasPaused := now.Sub(f.tickedAt) > backlogFetchDelay && !f.tickedAt.IsZero()
+	f.tickedAt, f.isBehindInput = now, isBehindInput
+	if hasProgressed {
+		f.blocksAllowedAt = peer.PickLatest(f.blocksAllowedAt, now.Add(retry.MinTimeout))
+	}
+	if wasPaused || (isBehindInput && hasProgressed) {
+		f.batchesAllowedAt = now.Add(backlogFetchDelay)
+		f.blocksAllowedAt = peer.PickLatest(f.blocksAllowedAt, f.batchesAllowedAt)
+		f.syncer.PostponeDownload(f.batchesAllowedAt)
+	}
 }
 
 func (f *fetcher) send(to peer.ID, message *FetchMessage) {

@@ -31,6 +31,7 @@ func (f *fetcher) requireBatches(now time.Time, leader peer.ID, ids []protocol.H
 			f.batches[id] = state
 		}
 		state.requiredAt = now
+		state.Postpone(f.batchesAllowedAt)
 		if awaitedCost += mempool.GetBatchCost(id); awaitedCost > mempool.MaxBatchCost && index > 0 {
 			continue
 		}

@@ -99,8 +99,35 @@ func TestOnlyTheFirstMissingBlockWaits(t *testing.T) {
 func TestNoBlockIsRequestedWhileProposalsExecute(t *testing.T) {
 	f := newBlockFetchTest(t, newReference(t))
 	for range 10 {
-		f.postponeBlocks(f.now)
+		f.observeProgress(f.now, false, true)
 		require.Empty(t, f.requireFor(retry.MinTimeout/2, protocol.Hash{1}))
+	}
+}
+
+func TestValidatorBehindItsInputRequestsNothingUntilItHasRunWithoutProgress(t *testing.T) {
+	for name, interrupt := range map[string]func(f *blockFetchTest){
+		"a stored block": func(f *blockFetchTest) { f.observeProgress(f.now, true, true) },
+		"a pause": func(f *blockFetchTest) {
+			f.now = f.now.Add(time.Second)
+			f.observeProgress(f.now, true, false)
+		},
+	} {
+		f := newBlockFetchTest(t, newReference(t))
+		f.observeProgress(f.now, true, false)
+		requireAll := func(duration time.Duration) {
+			for endAt := f.now.Add(duration); f.now.Before(endAt); f.now = f.now.Add(time.Millisecond) {
+				f.observeProgress(f.now, true, false)
+				f.requireBlock(f.now, protocol.Hash{1}, f.members[0])
+				f.requireBatches(f.now, f.members[0], []protocol.Hash{{2}})
+			}
+		}
+		for range 5 {
+			requireAll(backlogFetchDelay - 2*time.Millisecond)
+			interrupt(f)
+		}
+		require.Empty(t, f.mailbox.TakeAll(), name)
+		requireAll(backlogFetchDelay + 2*time.Millisecond)
+		require.Len(t, f.mailbox.TakeAll(), 2, name)
 	}
 }
 

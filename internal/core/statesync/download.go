@@ -34,8 +34,9 @@ const (
 type download struct {
 	requester
 	state       downloadState
-	firstHeight uint64  // The first height of the newest request.
-	claims      []claim // At most one per source.
+	firstHeight uint64    // The first height of the newest request.
+	claims      []claim   // At most one per source.
+	allowedAt   time.Time // See PostponeDownload.
 	// isEmpty is set from a start at height 0 until consensus or the feed commits a block.
 	isEmpty bool
 }
@@ -63,6 +64,9 @@ func (s *Syncer) CatchUp(now time.Time, source peer.ID) {
 	}
 }
 
+// PostponeDownload lets no claim become due before until, because the caller's own input probably holds the blocks.
+func (s *Syncer) PostponeDownload(until time.Time) { s.download.allowedAt = until }
+
 // recordClaim keeps the source's oldest open claim, so that newer ones do not restart its grace period.
 func (s *Syncer) recordClaim(source peer.ID, height uint64, dueAt time.Time) {
 	d := &s.download
@@ -83,7 +87,7 @@ func (s *Syncer) listClaimants(now time.Time) (claimants []peer.ID, nextDueAt ti
 		if d.IsIgnored(now, open.source) && !s.IsStreaming() {
 			open.dueAt = peer.PickLatest(open.dueAt, s.follower.progressAt.Add(pollInterval))
 		}
-		if now.Before(open.dueAt) {
+		if open.dueAt = peer.PickLatest(open.dueAt, d.allowedAt); now.Before(open.dueAt) {
 			nextDueAt = peer.PickEarliest(nextDueAt, open.dueAt)
 		} else {
 			claimants = append(claimants, open.source)

@@ -135,6 +135,32 @@ func TestFloodOfExpensiveMessagesTakesOnlyItsShare(t *testing.T) {
 	}
 }
 
+func TestPauseInsideAHandlerDoesNotStarveItsQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := newTestLoop()
+		component, lastHandledAfter := newSleepingComponent()
+		deliverText(t, loop, peer.TopicConsensus, "200ms")
+		deliverText(t, loop, peer.TopicConsensus, "1us")
+		for index := range 2000 {
+			require.NoError(t, loop.Deliver(t.Context(), peer.ID{1, byte(index % 4)}, localRoute, peer.TopicConsensus, []byte("1ms")))
+		}
+		runFor(t, loop, component, 10*time.Second)
+		require.Less(t, lastHandledAfter["1us"], 250*time.Millisecond)
+	})
+}
+
+func TestQueueInDebtCausesNoTick(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := newTestLoop()
+		component, _ := newSleepingComponent()
+		deliverText(t, loop, peer.TopicConsensus, "200ms")
+		deliverText(t, loop, peer.TopicConsensus, "1us")
+		runFor(t, loop, component, maxTickInterval/2)
+		require.Len(t, component.events, 2)
+		require.Len(t, component.tickTimes, 3, "one at the start, and one after each message")
+	})
+}
+
 func TestTickRunsAtTheReturnedDeadline(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		startedAt := time.Now()
