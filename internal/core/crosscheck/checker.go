@@ -122,7 +122,6 @@ func Open(config Config) (*Checker, error) {
 		return nil, err
 	}
 	c.previousTip = config.Chain.Tip()
-	c.revokeBypassedOrders()
 	config.Chain.OnCommit(c.handleCommit)
 	config.Directory.RefuseAbandoned(c.isClosingAbandoned)
 	c.loadCreditedHeaders()

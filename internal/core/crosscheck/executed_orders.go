@@ -15,21 +15,32 @@ import (
 //   - Another shard confirms an order once it has executed it, which shows that its cursor is current.
 //   - A shard that an order names as stalled confirms it earlier. The block that executes it then needs a proof of the inbox.
 
-// isExecutedBy also holds once the union of version has replaced the keys that approved the order, because no block can execute it then.
 func (r *orderRecord) isExecutedBy(version *ledger.Version) bool {
 	registry := version.Registry
-	return registry.GetExecutedOrder(r.Shard).View >= r.view || (r.Shard == version.Header.Shard && registry.RestartView >= r.view) ||
-		uint64(len(r.ListApprovalsOf(&registry.Union))) < registry.Union.Threshold
+	return registry.GetExecutedOrder(r.Shard).View >= r.view || (r.Shard == version.Header.Shard && registry.RestartView >= r.view)
 }
 
+func (c *Checker) isApproved(record *orderRecord) bool {
+	union := &c.config.Chain.GetCommitted().Registry.Union
+	return uint64(len(record.ListApprovalsOf(union))) >= union.Threshold
+}
+
+// isOutdated reports whether no block can execute record, because the union has since replaced its keys. Only the state of a recovered
+// validator shows that: any other can precede those keys.
+func (c *Checker) isOutdated(record *orderRecord) bool {
+	return c.isRecovered() && !c.isApproved(record)
+}
+
+func (c *Checker) isRecovered() bool { return c.config.IsRecovered != nil && c.config.IsRecovered() }
+
 func (c *Checker) hasExecuted(record *orderRecord) bool {
-	return record.isExecutedBy(c.config.Chain.GetCommitted())
+	return record.isExecutedBy(c.config.Chain.GetCommitted()) || c.isOutdated(record)
 }
 
 // FindUnexecutedOrder returns the notice of the newest order that the committed state has yet to execute.
 func (c *Checker) FindUnexecutedOrder() (_ protocol.Notice, isFound bool) {
 	for _, record := range slices.Backward(c.orders) {
-		if !c.hasExecuted(record) {
+		if !record.isExecutedBy(c.config.Chain.GetCommitted()) && c.isApproved(record) {
 			return protocol.Notice{RestartOrder: codec.Encode(record.Order)}, true
 		}
 	}
@@ -95,5 +106,5 @@ func (c *Checker) ListRestartedShards(parent *ledger.Version) (shards []protocol
 
 func (c *Checker) awaitsInboxProof(record *orderRecord, version *ledger.Version) bool {
 	return record.Shard != c.shard && slices.Contains(record.StalledShards, c.shard) && !record.isRevoked() &&
-		!record.isExecutedBy(version) && getViewPosition(c.credited[record.Shard]).view < record.view
+		!record.isExecutedBy(version) && !c.isOutdated(record) && getViewPosition(c.credited[record.Shard]).view < record.view
 }

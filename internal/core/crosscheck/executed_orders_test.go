@@ -96,6 +96,23 @@ func TestStalledShardNeedsAnInboxProofUntilItHasExecutedTheOrder(t *testing.T) {
 	require.False(t, f.checker.IsNamedAsStalled())
 }
 
+// A validator that has lost its data replays blocks from before the keys that approved its stored orders.
+func TestOrderOfOtherUnionKeysCountsAsExecutedOnlyAfterRecovery(t *testing.T) {
+	for _, isRecovered := range []bool{false, true} {
+		f := newFixture(t, 2)
+		f.checker.config.IsRecovered = func() bool { return isRecovered }
+		own, other := newOrderRecord(f.buildOrderAt(1)), newOrderRecord(f.buildOtherOrder(ceremony.MinCounter, 0))
+		own.Approvals, other.Approvals = nil, nil
+		f.checker.orders = append(f.checker.orders, own, other)
+		f.Reference.AppendTransactions()
+		f.AdvanceToTip()
+		require.Equal(t, isRecovered, own.isRevoked())
+		require.Equal(t, !isRecovered, f.checker.IsNamedAsStalled())
+		_, isFound := f.checker.FindUnexecutedOrder()
+		require.False(t, isFound)
+	}
+}
+
 // The shard would otherwise stop while the order's shard is unreachable.
 func TestRunningShardNeedsNoProofOfTheInboxThatItHadWhenItRecordedTheOrder(t *testing.T) {
 	f := newFixture(t, 2)

@@ -96,7 +96,7 @@ func (c *Checker) recordOrder(now time.Time, order *ceremony.Order) *orderRecord
 	c.orders = append(c.orders, record)
 	slices.SortStableFunc(c.orders, func(first, second *orderRecord) int { return cmp.Compare(first.view, second.view) })
 	c.config.Logger.Info("recording a restart order", "shard", order.Shard, "epoch", order.Epoch, "view", record.view)
-	if c.config.IsRecovered != nil && c.config.IsRecovered() {
+	if c.isRecovered() {
 		record.liveInbox = new(c.config.Chain.GetCommitted().Channels[order.Shard].Inbox)
 	}
 	c.revokeBypassedOrders()
@@ -124,6 +124,7 @@ func (c *Checker) maintainOrders(now time.Time) {
 	} else if c.ownOrder != nil {
 		c.recordOrder(now, c.ownOrder.Order)
 	}
+	c.revokeBypassedOrders()
 	c.saveOrders()
 	c.requestRevocations()
 	c.requestRestartProof()

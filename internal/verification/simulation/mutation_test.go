@@ -164,6 +164,14 @@ var scenarioMutations = map[[2]string]mutation{
 		name: "abandoned epoch witnessed", path: "internal/core/crosscheck/query.go",
 		original: "c.isOfAbandonedEpoch(response.header)", replacement: "false",
 	},
+	{".", "TestCeremonyWaitsUntilTheOtherShardHasExecutedTheOrder"}: {
+		name: "order confirmed before its execution", path: "internal/core/crosscheck/executed_orders.go",
+		original: "committed.Registry.GetExecutedOrder(record.Shard).Hash == record.hash", replacement: "true",
+	},
+	{".", "TestOrderExceedsOneThatOnlyAnotherShardRemembers"}: {
+		name: "forgotten order not reported", path: "internal/core/crosscheck/checker.go",
+		original: "response.requesterOrder = known.Order", replacement: "",
+	},
 	{".", "TestVoteLogOfAnAbandonedEpochDoesNotStopTheShard"}: {
 		name: "later epoch reuses abandoned views", path: "internal/core/consensus/epoch.go",
 		original: "max(1, t.RestartView)", replacement: "1",

@@ -13,10 +13,6 @@ import (
 	"github.com/nalora/nalora/protocol/ceremony"
 )
 
-func (h *host) getHighestCounter() ceremony.Counter {
-	return h.waitForReplica().GetStatus(h.getTime()).RestartCounter
-}
-
 // startCeremonyWithTimeError is startCeremony with an order whose writer's clock is off by timeError.
 func (s *shard) startCeremonyWithTimeError(timeError time.Duration, stalled *shard) {
 	order := s.validators[0].proposeRestart()
@@ -39,8 +35,7 @@ func (w *world) declareLogsRestored() {
 
 // The second ceremonies follow at once, with correct clocks.
 func TestOrderFromAWrongClockTakesEffectAndDelaysNoLaterOne(t *testing.T) {
-	const year = 365 * 24 * time.Hour
-	for _, timeError := range []time.Duration{year, time.Hour, -time.Minute, -year} {
+	for _, timeError := range []time.Duration{maxOrderClockError, time.Hour, -time.Minute, -maxOrderClockError} {
 		t.Run(timeError.String(), func(t *testing.T) {
 			t.Parallel()
 			s := startQuietWorld(t, 18, 8*time.Second)
@@ -86,6 +81,22 @@ func TestOrderExceedsOneThatOnlyAnotherShardRemembers(t *testing.T) {
 	s.requireProgress(t, s.validators...)
 	assert.Greater(t, s.validators[0].getView(), forgotten.Counter.GetView())
 	requireCreditedOutbox(t, s, s.shards[1], s.validators[0].getChannel(1).Outbox.Size)
+}
+
+// All members of the other shard respond, but they cannot reach each other. So nothing shows that their cursor is current.
+func TestCeremonyWaitsUntilTheOtherShardHasExecutedTheOrder(t *testing.T) {
+	t.Parallel()
+	s, order := stallByRestoredFlag(t)
+	other := s.shards[1]
+	endPartition := s.dropMessages(func(from, to *host) bool { return from.shard == other && to.shard == other })
+	order.Approve(s.unionKey)
+	s.restartWithOrder(order, s.validators...)
+	s.requireNoVotes(t, 5*time.Second)
+	require.Contains(t, s.validators[0].describeConditions(), "waits for shard 1 to record and execute the order")
+	endPartition()
+	s.RunFor(3 * time.Second)
+	s.requireProgress(t, s.validators...)
+	assert.Equal(t, order.Counter.GetView(), other.getFinalizedVersion().Registry.GetExecutedOrder(s.id).View)
 }
 
 // Every clock of the committee was restored with its snapshot, so the order is older than the abandoned blocks.

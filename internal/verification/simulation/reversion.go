@@ -23,6 +23,7 @@ const (
 	reversionRunOffset   = 11
 	reversionPeriod      = 10 * time.Minute // Longer than any run.
 	maxCeremonyAttempts  = 3
+	maxOrderClockError   = 365 * 24 * time.Hour
 )
 
 // exposure says which nodes of other shards have seen the blocks after the snapshots.
@@ -60,6 +61,8 @@ type reversion struct {
 	isLoadPaused  bool
 	// isWitnessAhead means that another shard may hold the certificate of a block that is lost everywhere.
 	isWitnessAhead bool
+	// clockRandom draws the error of the clock by which each order is written.
+	clockRandom *rand.Rand
 }
 
 func (p *plan) selectReversion() {
@@ -79,7 +82,7 @@ func (w *world) runReversion() {
 	w.countEvent("profile " + string(profileReversion))
 	r := &reversion{
 		world: w, exposure: drawElement(w.random, exposureNone, exposureAll, exposureBuffer, exposureStalled),
-		returnStep: returnStep(w.random.IntN(int(returnStepCount))),
+		returnStep: returnStep(w.random.IntN(int(returnStepCount))), clockRandom: rand.New(rand.NewPCG(w.plan.seed, 47)),
 	}
 	for _, h := range w.hosts {
 		h.installSigner(true)
@@ -249,6 +252,8 @@ func (r *reversion) recoverShard(s, stalled *shard) {
 	participants := slices.DeleteFunc(slices.Clone(s.validators), func(h *host) bool { return h == r.absent && r.reconnectNode != nil })
 	writeOrder := func() *ceremony.Order {
 		order := participants[0].proposeRestart()
+		clockError := drawElement(r.clockRandom, 0, 0, time.Minute, -time.Minute, maxOrderClockError, -maxOrderClockError)
+		order.Counter = participants[0].getHighestCounter().SelectNext(participants[0].getTime().Add(clockError))
 		if stalled != nil {
 			order.StalledShards = []protocol.ShardID{stalled.id}
 			order.LostNodes = append(order.LostNodes, stalled.validators[0].proposeRestart().LostNodes...)

@@ -168,6 +168,10 @@ func (h *host) proposeRestart() *ceremony.Order {
 	}}
 }
 
+func (h *host) getHighestCounter() ceremony.Counter {
+	return h.waitForReplica().GetStatus(h.getTime()).RestartCounter
+}
+
 func (s *shard) restartWithOrder(order *ceremony.Order, hosts ...*host) {
 	for _, h := range hosts {
 		h.restartOrder = order
