@@ -17,6 +17,9 @@ type Notice struct {
 	RestartOrder []byte
 }
 
+// IsRestart reports whether n is about a restart order.
+func (n *Notice) IsRestart() bool { return n.RestartOrderHash != nil || len(n.RestartOrder) > 0 }
+
 // Code implements codec.Value.
 func (n *Notice) Code(c *codec.Codec) {
 	codec.Optional(c, &n.Ready, (*Ready).Code)
@@ -28,8 +31,7 @@ func (n *Notice) Code(c *codec.Codec) {
 			c.Bytes(&n.RestartOrder, maxRestartOrderBytes)
 		}
 	}
-	isRestart := n.RestartOrderHash != nil || len(n.RestartOrder) > 0
-	if (n.Ready != nil && n.Evidence != nil) || (n.Ready == nil && n.Evidence == nil && !isRestart) {
+	if (n.Ready != nil && n.Evidence != nil) || (n.Ready == nil && n.Evidence == nil && !n.IsRestart()) {
 		c.Failf("notice must hold exactly one statement")
 	}
 }

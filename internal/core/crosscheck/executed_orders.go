@@ -72,7 +72,8 @@ func (c *Checker) isSuperseded(record *orderRecord, version *ledger.Version) boo
 // below the order's.
 func (c *Checker) mayConfirm(record *orderRecord) bool {
 	committed := c.config.Chain.GetCommitted()
-	isStalled := slices.Contains(record.StalledShards, c.shard) && committed.Registry.RestartView < record.view
+	ownView := max(committed.Registry.RestartView, committed.Registry.GetExecutedOrder(c.shard).View)
+	isStalled := slices.Contains(record.StalledShards, c.shard) && ownView < record.view
 	return record.isSaved && !record.isRevoked() && !c.isSuperseded(record, committed) &&
 		(isStalled || committed.Registry.GetExecutedOrder(record.Shard).Hash == record.hash) &&
 		(c.config.MayConfirmOrder == nil || c.config.MayConfirmOrder(c.tickedAt, record.Order))

@@ -172,6 +172,10 @@ var scenarioMutations = map[[2]string]mutation{
 		name: "forgotten order not reported", path: "internal/core/crosscheck/checker.go",
 		original: "response.requesterOrder = known.Order", replacement: "",
 	},
+	{".", "TestShardThatBypassesAnOrderAdoptsItsViewInTheNextEpoch"}: {
+		name: "bypassed order not adopted", path: "internal/core/replica/application.go",
+		original: "max(tip.RestartView, adopted)", replacement: "tip.RestartView + 0*adopted",
+	},
 	{".", "TestVoteLogOfAnAbandonedEpochDoesNotStopTheShard"}: {
 		name: "later epoch reuses abandoned views", path: "internal/core/consensus/epoch.go",
 		original: "max(1, t.RestartView)", replacement: "1",

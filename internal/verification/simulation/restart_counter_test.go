@@ -83,6 +83,32 @@ func TestOrderExceedsOneThatOnlyAnotherShardRemembers(t *testing.T) {
 	requireCreditedOutbox(t, s, s.shards[1], s.validators[0].getChannel(1).Outbox.Size)
 }
 
+// The other shard has executed the order, and is cut off from before the shard resumes until two epochs later.
+func TestShardThatBypassesAnOrderAdoptsItsViewInTheNextEpoch(t *testing.T) {
+	t.Parallel()
+	s := startQuietWorld(t, 18, 12*time.Second)
+	other := s.shards[1]
+	reconnectNodes := s.disconnectHosts(s.validators[3])
+	backUpHosts(s.validators[:2]...)
+	restoreDisks(s.validators[:2]...)
+	s.RunFor(3 * time.Second)
+	order := s.validators[0].proposeRestart()
+	order.Approve(s.unionKey)
+	s.restartWithOrder(order, s.validators[:2]...)
+	s.RunFor(2 * time.Second)
+	require.Equal(t, order.Counter.GetView(), other.getFinalizedVersion().Registry.GetExecutedOrder(s.id).View)
+	endIsolation := s.dropMessages(func(from, to *host) bool { return from.shard != to.shard })
+	reconnectNodes()
+	first := s.validators[0]
+	require.True(t, s.RunUntil(time.Minute, func() bool { return first.getEpoch() == order.Epoch+2 }))
+	closing := first.process.replica.Directory().GetEpochChange(s.id, order.Epoch+1).Closing
+	require.GreaterOrEqual(t, closing.Certificate.Vote.View, order.Counter.GetView())
+	require.Zero(t, s.getFinalizedVersion().Registry.RestartView)
+	endIsolation()
+	s.requireProgress(t, s.validators...)
+	requireCreditedOutbox(t, s, other, first.getChannel(other.id).Outbox.Size)
+}
+
 // All members of the other shard respond, but they cannot reach each other. So nothing shows that their cursor is current.
 func TestCeremonyWaitsUntilTheOtherShardHasExecutedTheOrder(t *testing.T) {
 	t.Parallel()
