@@ -26,3 +26,11 @@ func SumBatchCosts(ids []protocol.Hash) (cost int) {
 	}
 	return cost
 }
+
+// SumCosts returns the cost of the batches in all queues.
+func (p *Pool) SumCosts() (cost int) {
+	for _, queue := range p.sources {
+		cost += queue.cost
+	}
+	return cost
+}

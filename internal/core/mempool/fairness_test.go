@@ -272,6 +272,7 @@ func TestBlockLimitChargesCapturesByTheirLegs(t *testing.T) {
 			ids = append(ids, f.addBatch(t, byte(1+salt%2), salt, oversized.Transactions[1:]...))
 		}
 		f.verifyAll()
+		require.Equal(t, []int{len(ids) * (MaxBatchCost / cost) * cost, f.SumCosts()}, []int{SumBatchCosts(ids), SumBatchCosts(ids)})
 		require.Equal(t, 3*(MaxBatchCost/cost), f.CountBatchTransactions(f.selectBatches(3*MaxBatchCost)))
 		_, err := f.Resolve(startTime, ids)
 		require.ErrorContains(t, err, "the limit is", "a faulty leader cannot propose more")
@@ -280,4 +281,12 @@ func TestBlockLimitChargesCapturesByTheirLegs(t *testing.T) {
 		malformed := protocol.TransactionContent{Kind: protocol.KindCapture, Payload: payload}.Sign(senderKey)
 		require.Contains(t, []int{3, 3 + protocol.MaxCaptureLegs}, ComputeExecutionCost(malformed))
 	}
+}
+
+// CountBatchTransactions returns the number of transactions in a result of Select.
+func (p *Pool) CountBatchTransactions(ids []protocol.Hash) (count int) {
+	for _, id := range ids {
+		count += len(p.entries[id].transactions)
+	}
+	return count
 }
