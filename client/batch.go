@@ -1,4 +1,4 @@
-//go:build !js
+//go:build !js || !nobatches
 
 package client
 
@@ -8,6 +8,9 @@ import (
 	"github.com/nalora/nalora/internal/sdk/dispatch"
 	"github.com/nalora/nalora/protocol"
 )
+
+// canBatch makes the second concurrent transfer start the batches.
+const canBatch = true
 
 // shardLanes are the two queues of batches to one shard.
 type shardLanes struct {
@@ -82,7 +85,7 @@ func (l *batchLane) StartAttempt(attempt *dispatch.Attempt) {
 	}
 	link := l.links[gateway]
 	switch previous := link.exchange; {
-	case previous != nil && !previous.isRetired, now.Sub(link.sentAt) >= maxExchangeSilence:
+	case !canExchange, previous != nil && !previous.isRetired, now.Sub(link.sentAt) >= maxExchangeSilence:
 	case previous != nil && previous.isConfirmed:
 		link.exchange, link.retryAt = l.openExchange(gateway), time.Time{}
 		link.exchange.isUsable = true

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"io"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"github.com/nalora/nalora/internal/sdk/dispatch"
 	"github.com/nalora/nalora/internal/sdk/jsbridge"
 	"github.com/nalora/nalora/lightclient"
-	"github.com/nalora/nalora/protocol"
 )
 
 // The host opens the connections, so the options that configure them are placeholders, and link neither net nor crypto/tls.
@@ -22,23 +20,10 @@ type (
 	refusalBackoff = struct{}
 )
 
-// canBatch gives each transfer its own request, because a page has few.
-const canBatch = false
-
 var (
 	dialTCP       dialFunc
 	singleProfile = &dispatch.Browser
 )
-
-type shardLanes struct{}
-
-func (c *Client) openLanes(shard, _ protocol.ShardID) (*shardLanes, error) {
-	_, err := c.GetCheckpoint(shard)
-	return nil, cmp.Or(context.Cause(c.ctx), err)
-}
-
-// admitToLane is called only if the client is closed.
-func (*Client) admitToLane(*transfer) error { return ErrClosed }
 
 // transport sends requests with the host's fetch function.
 type transport struct {

@@ -4,7 +4,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { build } from "esbuild";
 import { buildLibrary } from "./build_library.js";
 
-const { moduleName, commonOptions } = await buildLibrary({ directory: "dist", buildTags: "nobankfiles", entryPoint: "src/index.ts", project: "src" });
+const { moduleName, commonOptions } = await buildLibrary({ directory: "dist", buildTags: "nobankfiles,nobatches", entryPoint: "src/index.ts", project: "src" });
 
 // The server lets browsers keep every file with a hyphen in its name for ever, so each such name must end in a hash.
 const { metafile } = await build({

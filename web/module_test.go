@@ -19,7 +19,7 @@ const maxModuleBytes = 1_300_000
 
 // Each of these packages adds between 50 KB and 1 MB to the download.
 func TestModuleLinksOnlyWhatAWalletNeeds(t *testing.T) {
-	command := exec.CommandContext(t.Context(), "go", "list", "-tags=nobankfiles", "-deps", "./wasm")
+	command := exec.CommandContext(t.Context(), "go", "list", "-tags=nobankfiles,nobatches", "-deps", "./wasm")
 	command.Env = append(os.Environ(), "GOOS=js", "GOARCH=wasm")
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)

@@ -31,3 +31,17 @@ void test("a pain.001 message is paid once from two devices, and its payee's cam
   assert.match(await second.exportStatement({ accounts }), /CLBD.*>990\.00<.*<EndToEndId>E-2<.*<IBAN>DE89370400440532013000</s);
   await assert.rejects(second.exportStatement({ from: "yesterday" }), { code: "invalid_input" });
 });
+
+void test("the transfers of a large message share their requests", async (context) => {
+  const [payer, payee] = await Promise.all([0, 1].map(async (shard) => Wallet.open(await generateOptions(pageUrl, shard))));
+  await requestFunds(pageUrl, payer.address, 200_000n);
+  const transferCount = 1000;
+  const transfers = Array.from({ length: transferCount }, (_, index) =>
+    `<CdtTrfTxInf><PmtId><EndToEndId>E-${index}</EndToEndId></PmtId><Amt><InstdAmt Ccy="EUR">1</InstdAmt></Amt><CdtrAcct><Id><Othr><Id>payee</Id></Othr></Id></CdtrAcct></CdtTrfTxInf>`);
+  const large = message.toString().replace(/<NbOfTxs>3.*?<\/CtrlSum>/s, `<NbOfTxs>${transferCount}</NbOfTxs>`).replace(/<PmtInf>.*?<\/PmtInf>/s, "").replace(/<CdtTrfTxInf>.*<\/CdtTrfTxInf>/s, transfers.join(""));
+  const accounts = Buffer.from(`iban,address\nDE89370400440532013000,${payer.address}\npayee,${payee.address}\n`);
+  const requests = context.mock.method(globalThis, "fetch");
+  const report = await payer.payMessage(Buffer.from(large), { accounts, total: 100_000n, acceptsUnreadyRecipients: true });
+  assert.deepEqual([report.settledCount, (await payee.getBalance()).amount], [transferCount, 100_000n]);
+  assert.ok(requests.mock.callCount() < transferCount / 2, `the module made ${requests.mock.callCount()} requests`);
+});

@@ -1,6 +1,7 @@
 package iso20022
 
 import (
+	"bufio"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -11,6 +12,8 @@ import (
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/nalora/nalora/internal/sdk/spreadsheet"
 )
 
 const (
@@ -66,10 +69,15 @@ type documentReader struct {
 }
 
 func (r *initiationReader) readDocument(input io.Reader) error {
-	decoder := xml.NewDecoder(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+	buffered := bufio.NewReader(input)
+	prefix, _ := buffered.Peek(len(spreadsheet.ByteOrderMark)) // A later read repeats the error.
+	hasByteOrderMark := slices.ContainsFunc([]string{spreadsheet.ByteOrderMark, "\xff\xfe", "\xfe\xff"},
+		func(mark string) bool { return strings.HasPrefix(string(prefix), mark) })
+	decoder := xml.NewDecoder(transform.NewReader(buffered, unicode.BOMOverride(transform.Nop)))
 	decoder.CharsetReader = func(label string, input io.Reader) (io.Reader, error) {
 		encoding, err := htmlindex.Get(label)
-		if err != nil || strings.HasPrefix(strings.ToLower(label), "utf-16") { // The byte order mark has selected that encoding.
+		// A byte order mark has selected the encoding. An editor that converts a file leaves its declaration unchanged.
+		if err != nil || hasByteOrderMark || strings.HasPrefix(strings.ToLower(label), "utf-16") {
 			return input, err
 		}
 		return encoding.NewDecoder().Reader(input), nil
@@ -143,6 +151,9 @@ func (r *documentReader) readRoot(root xml.StartElement) error {
 			_, err = r.visitChildren(visitChild)
 		case name == "GrpHdr":
 			headerLine, err = line, r.readElement(&header, headerPaths, child)
+		case name == "SplmtryData":
+			r.recordIgnored(groupPaths, name)
+			err = r.decoder.Skip()
 		case name == "PmtInf":
 			group := part{fields: values{}}
 			if err = r.readElement(&group, groupPaths, child); err == nil {

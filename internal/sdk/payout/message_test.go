@@ -55,6 +55,7 @@ func TestMessageIsReadInEveryForm(t *testing.T) {
 	require.NoError(t, err)
 	for index, text := range []string{
 		editMessage(t), editMessage(t, version03Edits...), "\ufeff" + editMessage(t, "\n", "\r\n"), latin, wide,
+		"\ufeff" + editMessage(t, "UTF-8", "ISO-8859-1"),
 		editMessage(t, "<?", "<?", "</", "</p:", "<", "<p:", "xmlns=", "xmlns:p="),
 		editMessage(t, "März &amp; &lt;April&gt;", "<![CDATA[März & <April>]]>", ">990<", ">\n+990.00 <!-- net --><"),
 		editMessage(t, "<Id>supplier-7</Id></Othr></Id>", "<Id>NOTPROVIDED</Id></Othr></Id><Prxy><Id>"+recipient.String()+"</Id></Prxy>"),
@@ -65,6 +66,14 @@ func TestMessageIsReadInEveryForm(t *testing.T) {
 		require.Equal(t, "pain.001 MAY-2027", file.GetMessageBatchName())
 		require.Equal(t, []string{"Dbtr", "DbtrAgt", "Cdtr", "RmtInf/Strd/CdtrRefInf/Tp"}, file.IgnoredElements)
 	}
+}
+
+func TestSupplementaryDataIsListedAsIgnored(t *testing.T) {
+	const end = "</CstmrCdtTrfInitn>"
+	file, err := readMessage(t, editMessage(t, end, "<SplmtryData><Envlp><PmtInf/></Envlp></SplmtryData>"+end), newMessageOptions(t))
+	require.NoError(t, err)
+	require.Equal(t, messageRows, formatRows(t, file))
+	require.Contains(t, file.IgnoredElements, "SplmtryData")
 }
 
 func TestInvalidMessageIsRefused(t *testing.T) {

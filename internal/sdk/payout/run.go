@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"time"
 
@@ -19,6 +18,8 @@ import (
 const (
 	// chunkRows is the number of rows that share one journal sync.
 	chunkRows = 2048
+	// signerCount exceeds the number of cores, because a signer in JavaScript or in another process has a latency.
+	signerCount = 256
 	// maxPasses bounds how often one run sends a row again because it was not executed.
 	maxPasses = 3
 )
@@ -287,7 +288,7 @@ func (r *runner) submitRow(ctx context.Context, index int, callbacks client.Call
 func (r *runner) sendRows(ctx context.Context, indexes []int) error {
 	var signers errgroup.Group
 	events := r.events
-	for part := range slices.Chunk(indexes, 1+len(indexes)/runtime.GOMAXPROCS(0)) {
+	for part := range slices.Chunk(indexes, 1+len(indexes)/signerCount) {
 		signers.Go(func() error {
 			for _, index := range part {
 				queueEvent := func(result client.Result, isLast bool) {
