@@ -37,3 +37,7 @@ A member then spent 6.9 µs per transfer in the node and 2.9 in the tunnel, and 
 4. **Restarts fail the target.** The largest validator trailed by up to 17 s after an absence of 8 s. A plain restart left a validator or a gateway 5 to 7 s behind, so restarts 6 s apart overlapped, and gave a gap of 2.7 s.
 
 Two validators were not ready at the start of each run with 12.5 million accounts, after 70 s of setup. Both series cost 49 core-hours.
+
+## The second series
+
+Question, written before the run: do announced credits, the load allowance and the cheaper data path lower the peak's latency and raise the saturated rate of one-core validators, against 1bb6b7f on the same machines?
