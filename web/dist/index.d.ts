@@ -1,3 +1,4 @@
+import { type MethodName, type Module, type WalletHandle } from "./module.js";
 import type { Authorization, AuthorizationTerms, Balance, Capture, Currency, Entry, KeyResult, Payment, PaymentResult, ProvedPayment, RecipientStatus, Refund, RefundTotals, RequestState, SignedPayment, SignedRequest, Signer, Tariff, WalletOptions } from "./types.js";
 export * from "./types.js";
 /** Returns the Signer of a Web Crypto Ed25519 key pair, whose private key need not be extractable. */
@@ -8,9 +9,10 @@ export declare class Wallet {
     readonly address: string;
     /** The signer's key in hexadecimal, which a payer names in an authorization. */
     readonly publicKey: string;
-    private constructor();
+    protected constructor(module: Module, handle: WalletHandle, publicKey: string);
     /** Loads the WebAssembly module and the checkpoint. It contacts no gateway. */
     static open({ signer, storage, ...config }: WalletOptions): Promise<Wallet>;
+    protected callMethod(name: MethodName, request?: unknown, callback?: () => void, ...files: Uint8Array[]): Promise<any>;
     /** Catches up with the account's shard and proves the balance. Check `isStale`. */
     getBalance(): Promise<Balance>;
     /** Proves the fee and the currency. It contacts a gateway once per epoch. */

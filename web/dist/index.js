@@ -275,6 +275,26 @@ var require_xz_decompress = __commonJS({
   }
 });
 
+// src/types.ts
+var NaloraError = class extends Error {
+  constructor(code, message) {
+    super(message);
+    this.code = code;
+  }
+  code;
+  name = "NaloraError";
+};
+
+// src/checks.ts
+function checkDefined(fields) {
+  for (const [name, value] of Object.entries(fields)) {
+    if (value === null || Number.isNaN(value instanceof Date ? value.getTime() : value) || Array.isArray(value) && value.length === 0) {
+      throw new NaloraError("invalid_input", `${name} is ${Array.isArray(value) ? "empty" : value}, expected a value or undefined`);
+    }
+  }
+  return fields;
+}
+
 // go:wasm_exec
 (() => {
   const enosys = () => {
@@ -849,22 +869,10 @@ var require_xz_decompress = __commonJS({
 
 // src/module.ts
 var import_xz_decompress = __toESM(require_xz_decompress(), 1);
-
-// src/types.ts
-var NaloraError = class extends Error {
-  constructor(code, message) {
-    super(message);
-    this.code = code;
-  }
-  code;
-  name = "NaloraError";
-};
-
-// src/module.ts
 var callbackName = "naloraModuleStarted";
 var stallTimeoutMs = 3e4;
 async function openCompressedModule() {
-  const url = new URL("./nalora-e7f10e74733d7683.wasm.xz", import.meta.url);
+  const url = new URL("./nalora-b16ee0bdcade27e3.wasm.xz", import.meta.url);
   if (url.protocol === "file:") {
     const specifier = "node:fs/promises";
     const { readFile } = await import(
@@ -944,14 +952,6 @@ function decodeResult(result) {
 function decodeRequest(request) {
   return { ...request, amount: BigInt(request.amount), expiresAt: new Date(request.expiresAt) };
 }
-function checkDefined(fields) {
-  for (const [name, value] of Object.entries(fields)) {
-    if (value === null || Number.isNaN(value instanceof Date ? value.getTime() : value) || Array.isArray(value) && value.length === 0) {
-      throw new NaloraError("invalid_input", `${name} is ${Array.isArray(value) ? "empty" : value}, expected a value or undefined`);
-    }
-  }
-  return fields;
-}
 function decodeAuthorization({ id, state, remaining, guaranteed, ...terms }) {
   const [startsAt, expiresAt, payees] = [new Date(terms.startsAt), new Date(terms.expiresAt), terms.payees.split(" ").filter(Boolean)];
   const decoded = { id, state, remaining: BigInt(remaining), guaranteed: BigInt(guaranteed) };
@@ -966,7 +966,7 @@ async function createSigner(keys) {
     sign: async (message) => new Uint8Array(await crypto.subtle.sign("Ed25519", keys.privateKey, message))
   };
 }
-var Wallet = class _Wallet {
+var Wallet = class {
   address;
   /** The signer's key in hexadecimal, which a payer names in an authorization. */
   publicKey;
@@ -987,26 +987,26 @@ var Wallet = class _Wallet {
     };
     const publicKey = Array.from(signer.publicKey, (byte) => byte.toString(16).padStart(2, "0")).join("");
     const module = await loadModule();
-    return new _Wallet(module, await module.openWallet(JSON.stringify({ config, publicKey }), host).catch(convertError), publicKey);
+    return new this(module, await module.openWallet(JSON.stringify({ config, publicKey }), host).catch(convertError), publicKey);
   }
-  async #callMethod(name, request = {}, callback) {
+  async callMethod(name, request = {}, callback, ...files) {
     const keepAlive = setInterval(() => {
     }, keepAliveIntervalMs);
     const notify = () => queueMicrotask(() => callback?.());
     try {
-      return await this.#handle[name](JSON.stringify(request), notify).catch(convertError);
+      return await this.#handle[name](JSON.stringify(request), notify, ...files).catch(convertError);
     } finally {
       clearInterval(keepAlive);
     }
   }
   /** Catches up with the account's shard and proves the balance. Check `isStale`. */
   async getBalance() {
-    const { reserved, ...balance } = await this.#callMethod("getBalance");
+    const { reserved, ...balance } = await this.callMethod("getBalance");
     return { ...balance, ...reserved !== "-1" && { reserved: BigInt(reserved) }, amount: BigInt(balance.amount), time: new Date(balance.time) };
   }
   /** Proves the fee and the currency. It contacts a gateway once per epoch. */
   async getTariff() {
-    const { fee, currencyCode: code, decimals } = await this.#callMethod("getTariff");
+    const { fee, currencyCode: code, decimals } = await this.callMethod("getTariff");
     const currency = code === "" ? void 0 : { code, decimals };
     return { fee: BigInt(fee), ...currency && { currency }, formatAmount: (minorUnits) => this.formatAmount(minorUnits, currency) };
   }
@@ -1026,7 +1026,7 @@ var Wallet = class _Wallet {
    * With skipsExpired, the result starts after the entries that the retention of every gateway has deleted, and can be empty.
    */
   async listEntries(firstSequence, lastSequence, options) {
-    const entries = await this.#callMethod("listEntries", { firstSequence, lastSequence, skipsExpired: options?.skipsExpired });
+    const entries = await this.callMethod("listEntries", { firstSequence, lastSequence, skipsExpired: options?.skipsExpired });
     return entries.map(({ time, amount, fee, balanceChange, ...entry }) => ({ ...entry, time: new Date(time), amount: BigInt(amount), fee: BigInt(fee), balanceChange: BigInt(balanceChange) }));
   }
   /** Returns the Entry.keyHash of a payment key, or undefined if the key is invalid. */
@@ -1035,52 +1035,52 @@ var Wallet = class _Wallet {
   }
   /** Returns a random key for a payment that has no name of its own. Store it before paying. */
   generateKey() {
-    return this.#callMethod("generateKey");
+    return this.callMethod("generateKey");
   }
   /** Rejects with invalid_input if the content of payment is invalid. It contacts no gateway, and does not check the balance. */
   async validatePayment(payment) {
-    await this.#callMethod("validatePayment", encodePayment(payment));
+    await this.callMethod("validatePayment", encodePayment(payment));
   }
   /** Reports whether recipient has an account, and whether its shard certifies blocks. */
   checkRecipient(recipient) {
-    return this.#callMethod("checkRecipient", String(recipient));
+    return this.callMethod("checkRecipient", String(recipient));
   }
   /** Pays, and waits up to 60 seconds for the verified result. Until that is final, repeat the call with the result's key. */
   async pay(payment, onDebited) {
-    return this.#callMethod("pay", encodePayment(payment), onDebited).then(decodeResult);
+    return this.callMethod("pay", encodePayment(payment), onDebited).then(decodeResult);
   }
   /** Returns the result of the payment that key names. "unknown" is no proof that there is none. */
   async lookUpKey(key) {
-    return this.#callMethod("lookUpKey", checkText("key", key)).then(decodeResult);
+    return this.callMethod("lookUpKey", checkText("key", key)).then(decodeResult);
   }
   /** Uses key up, for the fee. The result is "not_executed", or that of a payment that came first. */
   async cancelKey(key) {
-    return this.#callMethod("cancelKey", checkText("key", key)).then(decodeResult);
+    return this.callMethod("cancelKey", checkText("key", key)).then(decodeResult);
   }
   /** Signs a payment that expires at validUntil, or else after 10 minutes. It sends nothing. */
   async signPayment(payment) {
-    return this.#callMethod("signPayment", encodePayment(payment));
+    return this.callMethod("signPayment", encodePayment(payment));
   }
   /** Waits up to 60 seconds for the verified result. The payer's wallet cancels a payment that has expired, for a fee of at most its maxFee. */
   submitPayment(payment, onDebited) {
-    return this.#callMethod("submitPayment", { transaction: payment.transaction, key: payment.key }, onDebited).then(decodeResult);
+    return this.callMethod("submitPayment", { transaction: payment.transaction, key: payment.key }, onDebited).then(decodeResult);
   }
   /** Signs a new request for a payment to this account, which lasts an hour by default. reference has at most 39 bytes. */
   async createRequest({ amount, reference = "", validForMs }) {
-    return this.#callMethod("createRequest", { amount: String(amount), reference: checkText("reference", reference), validForMs }).then(decodeRequest);
+    return this.callMethod("createRequest", { amount: String(amount), reference: checkText("reference", reference), validForMs }).then(decodeRequest);
   }
   /** Returns the terms of a `nalora:` link whose signature is valid. It contacts no gateway. */
   async parseRequest(link) {
-    return this.#callMethod("parseRequest", checkText("link", link)).then(decodeRequest);
+    return this.callMethod("parseRequest", checkText("link", link)).then(decodeRequest);
   }
   /** Pays link once, however often and on whichever device it is called. Repeat the call until the result is final or "expired". */
   async payRequest(link, options, onDebited) {
     const request = { link: checkText("link", link), maxFee: options?.maxFee?.toString(), acceptsUnverifiedSigner: options?.acceptsUnverifiedSigner };
-    return this.#callMethod("payRequest", request, onDebited).then(decodeResult);
+    return this.callMethod("payRequest", request, onDebited).then(decodeResult);
   }
   /** For the payee, it covers every payer. For any other account, it covers that account's own payment. */
   async getRequestState(link) {
-    return this.#callMethod("getRequestState", checkText("link", link));
+    return this.callMethod("getRequestState", checkText("link", link));
   }
   /** Pays a refund once, and never more than its original. Repeat the call unchanged until the result is final. */
   async refund({ originalId, id, amount, maxFee }, onDebited) {
@@ -1088,11 +1088,11 @@ var Wallet = class _Wallet {
       throw new NaloraError("invalid_input", `amount is ${amount}, expected more than 0`);
     }
     const request = { originalId: String(originalId), id: checkText("id", id), amount: amount?.toString(), maxFee: maxFee?.toString() };
-    return this.#callMethod("refund", request, onDebited).then(decodeResult);
+    return this.callMethod("refund", request, onDebited).then(decodeResult);
   }
   /** Proves how much of a payment to this account it has refunded. */
   async getRefundTotals(originalId) {
-    const { refunded, refundable, count } = await this.#callMethod("getRefundTotals", String(originalId));
+    const { refunded, refundable, count } = await this.callMethod("getRefundTotals", String(originalId));
     return { refunded: BigInt(refunded), refundable: BigInt(refundable), count };
   }
   /** Creates a hold or a mandate once per key. A settled result has the ID for the payee. Repeat the call until the result is final. */
@@ -1107,15 +1107,15 @@ var Wallet = class _Wallet {
       startsAt: startsAt?.getTime(),
       payees: payees?.map(String)
     };
-    return this.#callMethod("authorize", request).then(decodeResult);
+    return this.callMethod("authorize", request).then(decodeResult);
   }
   /** Verifies any authorization. Before delivering, a payee checks `guaranteed`, the expiry, and that the reference names its order. */
   async getAuthorization(id) {
-    return this.#callMethod("getAuthorization", String(id)).then(decodeAuthorization);
+    return this.callMethod("getAuthorization", String(id)).then(decodeAuthorization);
   }
   /** Proves the authorizations that this account has given, and that have not closed. */
   async listAuthorizations() {
-    return (await this.#callMethod("listAuthorizations")).map(decodeAuthorization);
+    return (await this.callMethod("listAuthorizations")).map(decodeAuthorization);
   }
   /** Pays all legs or none. Repeat the call unchanged until the result is final. Each of legIds is a payment that can be refunded and proved. */
   async capture(capture, onDebited) {
@@ -1124,25 +1124,25 @@ var Wallet = class _Wallet {
     }
     const legs = capture.legs.map(checkDefined).map(({ recipient, amount, reference = "" }) => ({ recipient, amount: String(amount), reference: checkText("reference", reference) }));
     const request = { ...capture, authorizationId: String(capture.authorizationId), legs, maxFee: capture.maxFee?.toString() };
-    const result = await this.#callMethod("capture", request, onDebited);
+    const result = await this.callMethod("capture", request, onDebited);
     return decodeResult({ ...result, legIds: result.legIds?.split(" ") ?? [] });
   }
   /** Closes any authorization as its payee, or a mandate as its payer. It resolves once that is proved, although a capture may have come first. */
   async release(id) {
-    await this.#callMethod("release", String(id));
+    await this.callMethod("release", String(id));
   }
   /** Returns a text that proves a settled payment from or to this account to anybody. */
   async exportProof(id) {
-    return this.#callMethod("exportProof", String(id));
+    return this.callMethod("exportProof", String(id));
   }
   /** Returns the payment that a result of exportProof, or the field `proof` of a file of `nalora proof export`, proves. */
   async verifyProof(proof) {
-    const payment = await this.#callMethod("verifyProof", checkText("proof", proof));
+    const payment = await this.callMethod("verifyProof", checkText("proof", proof));
     return { ...payment, amount: BigInt(payment.amount), time: new Date(payment.time) };
   }
   /** Ends the wallet's requests, also those for payments without a final result. It withdraws nothing. */
   async close() {
-    await this.#callMethod("close");
+    await this.callMethod("close");
   }
 };
 export {

@@ -5,8 +5,8 @@ export interface Host {
     loadItem(key: string): Promise<string | null>;
     saveItem(key: string, value: string): Promise<void>;
 }
-export type MethodName = "getBalance" | "listEntries" | "getTariff" | "generateKey" | "validatePayment" | "checkRecipient" | "pay" | "lookUpKey" | "cancelKey" | "signPayment" | "submitPayment" | "createRequest" | "parseRequest" | "payRequest" | "getRequestState" | "refund" | "getRefundTotals" | "authorize" | "getAuthorization" | "listAuthorizations" | "capture" | "release" | "exportProof" | "verifyProof" | "close";
-export interface WalletHandle extends Record<MethodName, (request: string, notify: () => void) => Promise<any>> {
+export type MethodName = "getBalance" | "listEntries" | "getTariff" | "generateKey" | "validatePayment" | "checkRecipient" | "pay" | "lookUpKey" | "cancelKey" | "signPayment" | "submitPayment" | "createRequest" | "parseRequest" | "payRequest" | "getRequestState" | "refund" | "getRefundTotals" | "authorize" | "getAuthorization" | "listAuthorizations" | "capture" | "release" | "exportProof" | "verifyProof" | "payMessage" | "exportStatement" | "close";
+export interface WalletHandle extends Record<MethodName, (request: string, notify: () => void, ...files: Uint8Array[]) => Promise<any>> {
     address: string;
     hashKey(key: string): string | undefined;
 }

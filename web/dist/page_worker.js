@@ -1,5 +1,5 @@
 "use strict";
-var define_ASSET_PATHS_default = ["dist/nalora-e7f10e74733d7683.wasm.xz", "dist/page-NJO6IVJQ.js", "dist/page-DDTIUDC2.css"];
+var define_ASSET_PATHS_default = ["dist/nalora-b16ee0bdcade27e3.wasm.xz", "dist/page-CYOKYMUZ.js", "dist/page-DDTIUDC2.css"];
 const documentTimeoutMs = 4e3;
 const cachePrefix = "nalora-wallet ";
 const cacheName = cachePrefix + define_ASSET_PATHS_default.join(" ");

@@ -137,6 +137,8 @@ export interface SignedRequest {
     amount: bigint;
     reference: string;
     expiresAt: Date;
+    /** The reference of the entries that pay it. */
+    paymentReference: string;
 }
 /** Only "paid" is final: a payment from another shard that was debited in time is credited however late. */
 export type RequestState = "open" | "paid" | "expired";
@@ -184,7 +186,7 @@ export interface Authorization {
     state: "open" | "expired" | "closed";
     /** What captures can take now, at most. */
     remaining: bigint;
-    /** What this wallet can collect until the expiry, unless the union freezes the payer. It is 0 for a mandate or a hash lock. */
+    /** What this wallet can collect until the expiry, unless the union later freezes the payer. It is 0 for a mandate, a hash lock or a frozen payer. */
     guaranteed: bigint;
     /** Absent once it is closed. */
     terms?: Pick<AuthorizationTerms, "type" | "captureKey" | "amount" | "periodSeconds" | "periodMonths" | "hashLock"> & {
@@ -194,6 +196,7 @@ export interface Authorization {
         expiresAt: Date;
         payees: string[];
         nextNumber: number;
+        isPayerFrozen: boolean;
     };
 }
 export interface Capture {
@@ -259,9 +262,11 @@ export interface KeyResult extends PaymentResult {
  * - other_branch: no gateway proves a chain that extends the checkpoint. If the union confirms that it has reverted blocks, clear the storage.
  * - key_refused: a gateway says that the key may not read the account, as after a key rotation, and no other served the request.
  * - unverified_signer: a request is not provably signed by its payee. Pay it only with the payer's consent, as `acceptsUnverifiedSigner`.
+ * - unready_recipients: a recipient of a pain.001 message has no account, or is on a stalled shard. Nothing was paid.
+ * - payout_refused: a check of a pain.001 message against the account's balance, fee or earlier payments has failed. Nothing was paid.
  * - unavailable: no gateway gave a valid response, or the module failed to load. Repeat the call.
  */
-export type ErrorCode = "invalid_input" | "unconfirmed" | "conflict" | "other_branch" | "key_refused" | "unverified_signer" | "unavailable";
+export type ErrorCode = "invalid_input" | "unconfirmed" | "conflict" | "other_branch" | "key_refused" | "unverified_signer" | "unready_recipients" | "payout_refused" | "unavailable";
 export declare class NaloraError extends Error {
     readonly code: ErrorCode;
     readonly name = "NaloraError";
