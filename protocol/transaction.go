@@ -308,6 +308,8 @@ func DecodeTransactions(encoded [][]byte, reportError func(index int, err error)
 	return transactions
 }
 
+var paddedAddressMessage = [64]byte(digest.AppendPadding(append(tagAddress.AppendEncoding(nil), make([]byte, len(PublicKey{}))...), 0))
+
 // computeBatchHashes is computeHashes for at most hashBatchSize transactions. Where hasFirstKey is already set, it first
 // writes the sender's key hash.
 func computeBatchHashes(batch []Transaction) {
@@ -316,15 +318,19 @@ func computeBatchHashes(batch []Transaction) {
 	}
 	var messages [hashBatchSize][]byte
 	var hashes [hashBatchSize]Hash
-	HashValues(hashes[:len(batch)], func(index int, c *codec.Codec) {
-		c.Tag(tagAddress)
-		batch[index].Key.Code(c)
-	})
+	// The message of NewAddress fits one block.
+	var addressMessages [hashBatchSize][64]byte
+	var jobs [hashBatchSize]digest.Job
+	for index := range batch {
+		addressMessages[index] = paddedAddressMessage
+		copy32Bytes(addressMessages[index][tagBytes:], batch[index].Key[:])
+		jobs[index] = digest.NewJob(addressMessages[index][:], (*[32]byte)(&hashes[index]))
+	}
+	digest.RunJobs(jobs[:len(batch)])
 	for index := range batch {
 		transaction, keyHash := &batch[index], [20]byte(hashes[index][:])
 		if transaction.hasFirstKey {
-			transaction.Sender.KeyHash = keyHash
-			copy(transaction.encoded[keyHashOffset:], keyHash[:])
+			transaction.Sender.KeyHash, *(*[20]byte)(transaction.encoded[keyHashOffset:]) = keyHash, keyHash
 		} else {
 			transaction.hasFirstKey = keyHash == transaction.Sender.KeyHash
 		}

@@ -25,12 +25,12 @@ func (s *TransactionStorage) CountBytes() int {
 	return len(s.records)*storedRecordBytes + len(s.encodings)
 }
 
-// computeCapacity returns current if that is at least required.
+// computeCapacity returns current if that is at least required. Otherwise it leaves room for a slightly larger batch.
 func computeCapacity(current, required int) int {
 	if required <= current {
 		return current
 	}
-	return max(required, current+current/2)
+	return max(required+required/16, current+current/2)
 }
 
 // reserveCapacity replaces the memory of s unless it holds count transactions with encodings of byteCount.

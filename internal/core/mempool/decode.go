@@ -59,7 +59,7 @@ func decodeEntry(payload []byte, storage *protocol.TransactionStorage) (*entry, 
 	}
 	return &entry{
 		id: batch.ComputeID(), salt: batch.Salt, transactions: batch.Transactions, hints: batch.Hints, size: batch.ComputeSize(),
-		isInline: batch.IsInline, storage: storage,
+		workload: measureWorkload(batch.Transactions), isInline: batch.IsInline, storage: storage,
 	}, nil
 }
 
