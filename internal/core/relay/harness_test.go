@@ -101,6 +101,9 @@ func (h *harness) getRelay(id peer.ID) *Relay {
 func (h *harness) appendBlock(chain *ledgertest.Chain, body protocol.Body) {
 	result := chain.AppendBlockAt(max(protocol.NewTimestamp(h.now), chain.State.Head().Header.Time+1), body)
 	require.Empty(h.t, result.SkippedSlices, "a proposer collects only slices that execute")
+	for _, id := range h.listMembers(chain.Shard) {
+		h.getRelay(id).RecordFinalizedSlices(h.now, result.Block.Body.Slices)
+	}
 }
 
 func (h *harness) step() {

@@ -41,6 +41,9 @@ func (s *Syncer) PreferLeaderFeed(now time.Time, isPreferred bool) {
 	}
 }
 
+// HasFeedSubscribers reports whether a commit sends its blocks to any node.
+func (s *Syncer) HasFeedSubscribers() bool { return len(s.server.subscribers) > 0 }
+
 // AnnounceProposal sends the subscribers a status, unless they were sent blocks at now. Either message releases a gateway's next
 // batch, which then reaches this leader together with the votes for the proposal.
 func (s *Syncer) AnnounceProposal(now time.Time) {

@@ -38,7 +38,9 @@ func newSocket(connection net.Conn) *socket {
 }
 
 // startReadBuffering follows the handshake, so that a silent connection holds no buffer.
-func (s *socket) startReadBuffering() { s.reader = bufio.NewReaderSize(s.Conn, readBufferBytes) }
+func (s *socket) startReadBuffering() {
+	s.reader = bufio.NewReaderSize(newDelayedAckReader(s.Conn), readBufferBytes)
+}
 
 func (s *socket) Read(buffer []byte) (int, error) { return s.reader.Read(buffer) }
 

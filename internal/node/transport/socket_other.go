@@ -3,6 +3,7 @@
 package transport
 
 import (
+	"io"
 	"net"
 	"time"
 )
@@ -12,3 +13,6 @@ import (
 func setAcknowledgeTimeout(connection *net.TCPConn, timeout time.Duration) error {
 	return connection.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: timeout, Interval: timeout, Count: 1})
 }
+
+// newDelayedAckReader leaves the acknowledgements to the kernel, since only Linux has TCP_QUICKACK.
+func newDelayedAckReader(connection net.Conn) io.Reader { return connection }
