@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	cryptorand "crypto/rand"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -55,10 +56,10 @@ type carrier struct {
 	grant  *datagram.Grant
 }
 
-func startPhoneFleet(b *testing.B, epochDuration time.Duration) *phoneFleet {
+func startPhoneFleet(b *testing.B, coreCount int, epochDuration time.Duration) *phoneFleet {
 	previousPercent := debug.SetGCPercent(400) // The phones' collections would count as latency.
 	b.Cleanup(func() { debug.SetGCPercent(previousPercent) })
-	f := &phoneFleet{b: b, ctx: b.Context(), processNetwork: startProcessNetwork(b, 1, func(spec *devnet.Spec) {
+	f := &phoneFleet{b: b, ctx: b.Context(), processNetwork: startProcessNetwork(b, coreCount, func(spec *devnet.Spec) {
 		spec.AccountCount, spec.EpochDuration = 2*phoneAccountCount, epochDuration
 	})}
 	for index := range carrierCount {
@@ -217,7 +218,9 @@ func (f *phoneFleet) startDatagramFlood(kind string) (stop func()) {
 		senders.Go(func() {
 			for ticker := time.Tick(time.Second * groupCount * senderCount / rate); ctx.Err() == nil; <-ticker {
 				for index := range group {
-					if packet == nil || kind == "ticket_holder" {
+					if packet == nil && kind == "queries" {
+						packet = datagram.FormatQuery(&datagram.Query{})
+					} else if packet == nil || kind == "ticket_holder" {
 						var id datagram.ExchangeID
 						cryptorand.Read(id[:])
 						packet, _ = datagram.SealRequest(grant, &id, request)
@@ -242,9 +245,9 @@ func (f *phoneFleet) startDatagramFlood(kind string) (stop func()) {
 // BenchmarkDatagramFloods measures 1,560 honest payments per second beside a flood. Like the next two, it needs 12 cores.
 func BenchmarkDatagramFloods(b *testing.B) {
 	const rate, seconds = 1560, 4
-	for _, kind := range []string{"ticketless", "forged_tickets", "replays", "ticket_holder"} {
+	for _, kind := range []string{"ticketless", "forged_tickets", "replays", "queries", "ticket_holder"} {
 		b.Run(kind, func(b *testing.B) {
-			f := startPhoneFleet(b, time.Hour)
+			f := startPhoneFleet(b, 1, time.Hour)
 			for b.Loop() {
 				var running sync.WaitGroup
 				transfers, stopFlood := f.signTransfers(rate*seconds), f.startDatagramFlood(kind)
@@ -262,7 +265,7 @@ func BenchmarkDatagramFloods(b *testing.B) {
 // BenchmarkDatagramOverload offers the rated capacity, then ten times that, and then half of it while the refused phones retry.
 func BenchmarkDatagramOverload(b *testing.B) {
 	const seconds = 3
-	f := startPhoneFleet(b, time.Hour)
+	f := startPhoneFleet(b, 1, time.Hour)
 	for b.Loop() {
 		ctx, cancel := context.WithCancel(f.ctx)
 		var running sync.WaitGroup
@@ -289,12 +292,47 @@ func BenchmarkDatagramOverload(b *testing.B) {
 	}
 }
 
+// BenchmarkDatagramScaling offers one gateway the payments and reads of the national peak, and multiples of them. It needs 16 cores.
+func BenchmarkDatagramScaling(b *testing.B) {
+	const paymentRate, readRate, seconds = 8500, 2500, 3
+	for _, test := range []struct{ coreCount, factor int }{{1, 1}, {8, 1}, {8, 4}, {8, 8}} {
+		b.Run(fmt.Sprintf("cores=%d/load=%dx", test.coreCount, test.factor), func(b *testing.B) {
+			f := startPhoneFleet(b, test.coreCount, time.Hour)
+			queries := make([]datagram.AccountQuery, phoneAccountCount)
+			for index := range queries {
+				require.NoError(b, codec.Decode(f.issueToken(2*index), &queries[index].Token))
+			}
+			for b.Loop() {
+				var running, schedulers sync.WaitGroup
+				var payments, reads []time.Duration
+				transfers := f.signTransfers(test.factor * paymentRate * seconds)
+				ctx, cancel := context.WithTimeout(f.ctx, seconds*time.Second+transferTimeout)
+				schedulers.Go(func() {
+					payments = schedulePhones(&running, test.factor*paymentRate, len(transfers),
+						func(index int) bool { return f.settle(ctx, transfers[index]) })
+				})
+				schedulers.Go(func() {
+					reads = schedulePhones(&running, test.factor*readRate, test.factor*readRate*seconds, func(index int) bool {
+						reply, _ := f.runExchange(ctx, datagram.Request{Account: &queries[index%len(queries)]})
+						return reply != nil && len(reply.AccountView) > 0
+					})
+				})
+				b.ReportMetric(measureBusyCores(b, f.gateway, schedulers.Wait), "busy-cores")
+				running.Wait()
+				cancel()
+				reportP99(b, "payment", payments)
+				reportP99(b, "read", reads)
+			}
+		})
+	}
+}
+
 // BenchmarkStalledPhones gives one gateway core its third of 100,000 phones, and of their two watches each, in a stall past an epoch's end.
 func BenchmarkStalledPhones(b *testing.B) {
 	const phoneCount, rate, epochDuration = 33_334, 3000, 15 * time.Second
 	for _, floodKind := range []string{"none", "ticket_holder"} {
 		b.Run("flood="+floodKind, func(b *testing.B) {
-			f := startPhoneFleet(b, epochDuration)
+			f := startPhoneFleet(b, 1, epochDuration)
 			gateway, _ := f.connectFrom(firmNetwork, 0, true)
 			for b.Loop() {
 				transfers, stopFlood := f.signTransfers(phoneCount), func() {}

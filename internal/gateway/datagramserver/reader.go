@@ -21,6 +21,8 @@ const (
 	receiveCount = 64
 	// turnStarts is the number of requests that one idle processor admits. Their work is twice what it admits of HTTP.
 	turnStarts = 64
+	// maxLaggingRefusals bounds the refusals of a turn that leaves datagrams unread. Eight of them cost as much as a payment.
+	maxLaggingRefusals = turnStarts / 2
 	// floodingCount is the backlog of one source from which its datagrams are not decrypted, unless it can pay for their refusal.
 	floodingCount = 256
 	// A refused client is asked to wait one second for each request that is refused per started one, within these bounds.
@@ -53,7 +55,7 @@ func (r *reader) run() {
 		if hasUnread || r.backlog.countArrivals() > 0 {
 			s.config.Limiter.WaitForIdleProcessor(s.ctx, r.index)
 			requestCount = r.startRequests(hasUnread)
-			hasExcess = r.refuseExcess(time.Since(startedAt))
+			hasExcess = r.refuseExcess(time.Since(startedAt), hasUnread)
 		}
 		isBusy := hasUnread || hasExcess || r.backlog.countArrivals() > 0
 		if !isBusy {
@@ -91,13 +93,15 @@ func (r *reader) receiveRequests(now time.Time) (hasUnread bool) {
 	return maxCount == receiveCount
 }
 
-// refuseExcess keeps the requests that further turns can start within maxWait.
-func (r *reader) refuseExcess(turnDuration time.Duration) (hasExcess bool) {
+// refuseExcess keeps the requests that further turns can start within maxWait. If hasUnread, the reader cannot respond to all requests
+// anyway, so it drops most of the excess.
+func (r *reader) refuseExcess(turnDuration time.Duration, hasUnread bool) (hasExcess bool) {
 	r.meanTurnDuration += (min(turnDuration, maxWait) - r.meanTurnDuration) / 4
 	now, keptCount := time.Now(), min(maxBacklogCount, int(turnStarts*maxWait/max(1, r.meanTurnDuration)))
 	var refusal []byte
+	refusedCount := 0
 	for excess := r.backlog.takeExcess(now, keptCount); excess != nil; excess = r.backlog.takeExcess(now, keptCount) {
-		if hasExcess = true; !excess.client.TryChargeRefusal() {
+		if hasExcess = true; hasUnread && refusedCount >= maxLaggingRefusals || !excess.client.TryChargeRefusal() {
 			r.server.droppedCount.Inc()
 			continue
 		}
@@ -108,6 +112,7 @@ func (r *reader) refuseExcess(turnDuration time.Duration) (hasExcess bool) {
 			r.releaseAccepts = r.server.config.Limiter.LimitAccepts()
 		}
 		r.refusedCount++
+		refusedCount++
 		r.server.refuseArrival(now, excess, refusal)
 	}
 	return hasExcess

@@ -18,6 +18,7 @@ import (
 	"github.com/nalora/nalora/api/single"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/ticket"
+	"github.com/nalora/nalora/internal/httpserver/fairshare"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -71,7 +72,7 @@ func (r *reader) connectClient(t *testing.T) (net.Conn, *datagram.Assembler) {
 func TestLateRequestGetsAnAuthenticRefusalThatIsShorterThanItself(t *testing.T) {
 	r := newIdleReader(t, "127.0.0.1:0")
 	socket, assembler := r.connectClient(t)
-	r.refuseExcess(0)
+	r.refuseExcess(0, false)
 	packet := make([]byte, datagram.PacketBytes)
 	count, err := socket.Read(packet)
 	require.NoError(t, err)
@@ -88,8 +89,23 @@ func TestLateRequestGetsAnAuthenticRefusalThatIsShorterThanItself(t *testing.T) 
 	client := r.server.config.Limiter.FindDatagramClient(netip.MustParseAddr(origin))
 	httplimit.CreditResults(httplimit.WithClient(t.Context(), client), 1000)
 	r.connectClient(t)
-	r.refuseExcess(0)
+	r.refuseExcess(0, false)
 	require.NotNil(t, r.releaseAccepts)
+}
+
+func TestReaderThatLagsBehindItsSocketsDropsMostOfTheExcess(t *testing.T) {
+	const requestCount = 4 * maxLaggingRefusals
+	for hasUnread, expectedCount := range map[bool]float64{false: requestCount, true: maxLaggingRefusals} {
+		r := newIdleReader(t, "127.0.0.1:0")
+		r.connectClient(t)
+		template := r.backlog.takeNext()
+		for range requestCount {
+			r.backlog.addArrival(time.Time{}, fairshare.Source{}, new(*template))
+		}
+		r.refuseExcess(0, hasUnread)
+		require.Zero(t, r.backlog.countArrivals())
+		require.InDelta(t, expectedCount, r.refusedCount, 0.1)
+	}
 }
 
 func TestLongReplyArrivesAsDatagramsOfOneMTU(t *testing.T) {

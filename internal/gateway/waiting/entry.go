@@ -16,9 +16,9 @@ import (
 
 // The charges of an entry with the state of a datagram exchange, by what it waits for. A transfer's includes its entry of the pool.
 const (
-	WatchBytes    = 448
-	CreditBytes   = 1024
-	TransferBytes = 1536
+	WatchBytes    = 544
+	CreditBytes   = 1152
+	TransferBytes = 1920
 	// taskBytes is that of an entry that has a goroutine, for a lookup or for the credit of its debit.
 	taskBytes = 16 << 10
 )
