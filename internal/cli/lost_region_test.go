@@ -84,6 +84,7 @@ func TestLostRegionDrill(t *testing.T) {
 		t.Logf("route %d: %d payments were verified before the loss, and %d are final", index, d.settledCounts[index].Load(), paidCount-1)
 		require.Greater(t, paidCount, minCount)
 	}
+	d.requireRestoreOfNewBranch()
 	d.supervisor.Close()
 	otherShardPath := d.network.FindNode(devnet.RoleGateway, devnet.ValidatorID{Shard: 1}).ConfigPath()
 	for _, node := range []*devnet.Node{d.offsite, d.validators[0]} {
@@ -300,6 +301,20 @@ func (d *regionDrill) restoreNodes() bool {
 	restores.Wait()
 	require.False(d.t, d.t.Failed())
 	return isArchiveAhead.Load()
+}
+
+// requireRestoreOfNewBranch empties a validator, and restores it up to a block from after the ceremony.
+func (d *regionDrill) requireRestoreOfNewBranch() {
+	node := d.validators[1]
+	height := d.readStatus(node).Height
+	d.supervisor.GetProcess(node).Stop()
+	require.NoError(d.t, os.RemoveAll(node.Config.DataDirectory))
+	d.waitUntil("the archive has the ceremony and the segment after it", func() bool {
+		restarts, _ := filepath.Glob(filepath.Join(d.getShardArchivePath(1), "v1", "restarts", "[0-9]*")) // The pattern is valid.
+		stdout, _, err := d.tryCommand("restore", "--config", node.ConfigPath(), "--json")
+		var result struct{ Height uint64 }
+		return len(restarts) == 1 && err == nil && json.Unmarshal([]byte(stdout), &result) == nil && result.Height >= height
+	})
 }
 
 func (d *regionDrill) holdCeremony(isArchiveAhead bool) {
