@@ -109,7 +109,7 @@ func runScenario(t *testing.T, overrides ...string) (*report.Report, string) {
 
 func tryScenario(t *testing.T, overrides ...string) (directory string, err error) {
 	directory, err = executeScenario(t, overrides...)
-	return directory, ignoreExplainedWaits(t, directory, err)
+	return directory, ignoreFailovers(t, directory, err)
 }
 
 func executeScenario(t *testing.T, overrides ...string) (directory string, err error) {
@@ -121,14 +121,13 @@ func executeScenario(t *testing.T, overrides ...string) (directory string, err e
 	return directory, executeCommand(t, arguments...)
 }
 
-// ignoreExplainedWaits accepts a run whose undecided facts are waits that its gateway faults or its backlog explain.
-// A slow load process or an unread balance remains an error.
-func ignoreExplainedWaits(t *testing.T, directory string, err error) error {
+// ignoreFailovers accepts a run whose only undecided facts are waits for the failover from a gateway that it made faulty.
+func ignoreFailovers(t *testing.T, directory string, err error) error {
 	if !errors.Is(err, errUndecided) {
 		return err
 	}
 	for tag, verdict := range readReport(t, directory).Promises {
-		if verdict.Undecided != verdict.UndecidedCauses[check.CauseBacklog]+verdict.UndecidedCauses[check.CauseUnfinished] {
+		if verdict.Undecided != verdict.UndecidedCauses[check.CauseFailover] {
 			return fmt.Errorf("%w: %s has the causes %v", err, tag, verdict.UndecidedCauses)
 		}
 	}
@@ -286,7 +285,7 @@ processes = ["validator-%[1]d-0", "validator-%[1]d-1", "validator-%[1]d-2", "val
 		})
 	}
 	require.NoError(t, hosts.Wait())
-	require.NoError(t, ignoreExplainedWaits(t, directory, execute("merge", directory)))
+	require.NoError(t, ignoreFailovers(t, directory, execute("merge", directory)))
 	result := requireConsistentOutput(t, directory)
 	assert.Equal(t, map[string]int{"settled": result.Submissions}, result.Results)
 	assert.Equal(t, []string{"lost"}, result.MissingHosts)

@@ -33,7 +33,8 @@ const (
 
 // Causes of an undecided fact, besides a load process.
 const (
-	CauseBacklog    = "backlog, faulty gateway or losses"
+	CauseFailover   = "faulty gateway"
+	CauseBacklog    = "backlog or losses"
 	CauseUnfinished = "unfinished transfer"
 	CauseUnread     = "unread balance"
 )
@@ -103,9 +104,10 @@ func (v *Verdict) addUnobserved(h *history.History, index int) {
 }
 
 // checkWait counts one wait of the row at index. It is undecided if it exceeds bound by at most allowance and the time that the
-// row lost to its own load process, and a violation beyond that.
+// row lost to its own load process, and a violation beyond that. failoverAllowance is the part of allowance for faulty gateways.
 func (v *Verdict) checkWait(
-	h *history.History, index int, wait history.Interval, bound, allowance time.Duration, describeWait func() string,
+	h *history.History, index int, wait history.Interval, bound, allowance, failoverAllowance time.Duration,
+	describeWait func() string,
 ) {
 	excessMicros := wait.ComputeLength() - bound.Microseconds()
 	if !v.fails(excessMicros <= 0) {
@@ -124,6 +126,8 @@ func (v *Verdict) checkWait(
 			process,
 			formatMicros(loadMicros),
 		)
+	case excessMicros <= failoverAllowance.Microseconds():
+		v.addUndecided(CauseFailover, "%s; the bound is %s, and a faulty gateway can explain %s more", describeWait(), bound, failoverAllowance)
 	default:
 		v.addUndecided(CauseBacklog, "%s; the bound is %s, and a backlog, a faulty gateway or losses can explain %s more",
 			describeWait(), bound, allowance)

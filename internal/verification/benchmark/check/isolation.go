@@ -91,7 +91,7 @@ func checkRowIsolation(
 			allowance += getQueues()[destination].computeDelay(outcome.DebitedMicros)
 		}
 	}
-	verdict.checkWait(h, index, wait, maxRouteSilence+linkDelay, allowance, func() string {
+	verdict.checkWait(h, index, wait, maxRouteSilence+linkDelay, allowance, 0, func() string {
 		return fmt.Sprintf("row %d from shard %d to shard %d had no result from %s to %s, and neither was disturbed",
 			index, source, destination, formatMicros(wait.BeginMicros), formatMicros(wait.EndMicros))
 	})

@@ -45,7 +45,7 @@ func checkLiveness(h *history.History, getQueues func() []queue, verdict *Verdic
 			if wait.ComputeLength() > wait.bound.Microseconds() {
 				allowance += getQueues()[wait.shard].computeDelay(wait.getArrival(h))
 			}
-			verdict.checkWait(h, wait.rowIndex, wait.Interval, wait.bound+linkDelay, allowance, func() string {
+			verdict.checkWait(h, wait.rowIndex, wait.Interval, wait.bound+linkDelay, allowance, wait.allowance, func() string {
 				return fmt.Sprintf("row %d waited for its %s from %s to %s, while shard %d was online",
 					wait.rowIndex, wait.step, formatMicros(wait.BeginMicros), formatMicros(wait.EndMicros), wait.shard)
 			})

@@ -2,6 +2,7 @@ package host
 
 import (
 	"encoding/binary"
+	"os"
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
@@ -29,7 +30,8 @@ func (r *runner) collectNodes() ([]*record.Node, error) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index, n := range r.nodes {
-		records[index] = &record.Node{Process: n.process, IsPinned: n.isPinned}
+		_, statErr := os.Stat(n.getRetirementPath())
+		records[index] = &record.Node{Process: n.process, IsPinned: n.isPinned, IsRetired: statErr == nil}
 		group.Go(func() error {
 			addJournalEntries(records[index], entries, r.clock)
 			commits, err := commitlog.ReadFile(n.node.Config.Testing.CommitLog)

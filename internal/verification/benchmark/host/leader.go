@@ -16,9 +16,10 @@ const leaderQueryAdvance = 300 * time.Millisecond
 
 // validatorStatus is the part of a validator's status that its host uses.
 type validatorStatus struct {
-	NodeKey peer.ID `json:"node_key"`
-	Leader  peer.ID `json:"leader"`
-	CanStop bool    `json:"can_stop"` // It may stop for good.
+	NodeKey   peer.ID `json:"node_key"`
+	Leader    peer.ID `json:"leader"`
+	IsRetired bool    `json:"is_retired"`
+	CanStop   bool    `json:"can_stop"` // It may stop for good.
 }
 
 // fetchStatus returns the zero value if the validator does not respond.

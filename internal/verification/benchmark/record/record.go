@@ -206,6 +206,7 @@ type Channels struct {
 // Node is what a host observed of one node.
 type Node struct {
 	Process           benchmark.Process
+	IsRetired         bool // Its host stopped it because its status allowed that.
 	IsPinned          bool
 	Events            []Event
 	Samples           Table[Sample]

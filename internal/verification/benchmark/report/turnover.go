@@ -32,8 +32,7 @@ func buildTurnover(h *history.History) (turnover Turnover) {
 			turnover.ReplacementsCompleted++
 		}
 		for _, node := range shard.Nodes {
-			downtimes := history.ListDowntimes(node)
-			if node.Process == replacement.Leaving && downtimes[len(downtimes)-1].Contains(h.EndMicros) {
+			if node.Process == replacement.Leaving && node.IsRetired {
 				turnover.RetiredStopped++
 			}
 		}
