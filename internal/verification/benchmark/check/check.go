@@ -127,7 +127,8 @@ func (v *Verdict) checkWait(
 			formatMicros(loadMicros),
 		)
 	case excessMicros <= failoverAllowance.Microseconds():
-		v.addUndecided(CauseFailover, "%s; the bound is %s, and a faulty gateway can explain %s more", describeWait(), bound, failoverAllowance)
+		v.addUndecided(CauseFailover, "%s; the bound is %s, and a faulty gateway can explain %s more",
+			describeWait(), bound, failoverAllowance)
 	default:
 		v.addUndecided(CauseBacklog, "%s; the bound is %s, and a backlog, a faulty gateway or losses can explain %s more",
 			describeWait(), bound, allowance)

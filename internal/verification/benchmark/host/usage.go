@@ -27,17 +27,27 @@ const (
 
 // measureUsage fills the record's Usage over the load period, for the cores with the indexes cpus.
 func (r *runner) measureUsage(ctx context.Context, cpus []int) {
+	interfaceName := r.findInterface()
 	r.clock.WaitUntil(ctx, 0)
 	var measurements sync.WaitGroup
 	defer measurements.Wait()
 	for _, n := range r.nodes {
 		measurements.Go(func() { n.measureActivity(ctx) })
 	}
-	before := meter.ReadMachine()
+	before := meter.ReadMachine(interfaceName)
 	r.measureClockOffset(ctx)
 	r.clock.WaitUntil(ctx, r.Scenario.Duration.Microseconds())
-	r.record.Usage.Machine = meter.ReadMachine().Subtract(before, cpus)
+	r.record.Usage.Machine = meter.ReadMachine(interfaceName).Subtract(before, cpus)
 	r.measureClockOffset(ctx)
+}
+
+func (r *runner) findInterface() string {
+	for _, other := range r.Inventory.Hosts {
+		if other.Name != r.HostName && len(other.Processes) > 0 {
+			return meter.FindInterface(r.endpoints[other.Processes[0]].Address)
+		}
+	}
+	return meter.FindInterface("127.0.0.1")
 }
 
 func (r *runner) measureClockOffset(ctx context.Context) {

@@ -3,8 +3,10 @@ package meter
 
 import (
 	"errors"
+	"net"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -16,38 +18,39 @@ import (
 type MachineReading struct {
 	time    time.Time
 	cores   map[int64]procfs.CPUStat
-	traffic record.Machine
+	traffic procfs.NetDevLine
 }
 
-// ReadMachine reads the counters of all cores, and of the traffic in this process's network namespace.
-func ReadMachine() MachineReading {
+// ReadMachine reads the counters of all cores, and of one network interface.
+func ReadMachine(interfaceName string) MachineReading {
 	reading := MachineReading{time: time.Now()}
 	if proc, err := procfs.NewDefaultFS(); err == nil {
 		stat, _ := proc.Stat()
 		reading.cores = stat.CPU
-		if self, err := proc.Self(); err == nil {
-			reading.traffic = readTraffic(self)
-		}
+		interfaces, _ := proc.NetDev()
+		reading.traffic = interfaces[interfaceName]
 	}
 	return reading
 }
 
-// readTraffic counts at the transport layer, because the interfaces of a tunnel count its packets twice, or in one direction only.
-func readTraffic(self procfs.Proc) record.Machine {
-	sum := func(counters ...*float64) (total int64) {
-		for _, counter := range counters {
-			if counter != nil {
-				total += int64(*counter)
-			}
+// FindInterface returns the name of the interface through which this host reaches peerAddress, a name or an IP address. If it finds
+// none, it returns that of the loopback interface. Other interfaces can carry the same packets again, as a tunnel's do.
+func FindInterface(peerAddress string) string {
+	const loopbackName = "lo"
+	socket, err := net.Dial("udp", net.JoinHostPort(peerAddress, "9")) // It only selects a route, and sends nothing.
+	if err != nil {
+		return loopbackName
+	}
+	defer socket.Close()
+	localHost, _, _ := net.SplitHostPort(socket.LocalAddr().String())
+	interfaces, _ := net.Interfaces()
+	for _, candidate := range interfaces {
+		addresses, _ := candidate.Addrs()
+		if slices.ContainsFunc(addresses, func(address net.Addr) bool { return strings.HasPrefix(address.String(), localHost+"/") }) {
+			return candidate.Name
 		}
-		return total
 	}
-	snmp, _ := self.Snmp()
-	netstat, _ := self.Netstat()
-	return record.Machine{
-		ReceivedPacketCount: sum(snmp.InSegs, snmp.Udp.InDatagrams), SentPacketCount: sum(snmp.OutSegs, snmp.Udp.OutDatagrams),
-		ReceivedBytes: sum(netstat.InOctets), SentBytes: sum(netstat.OutOctets),
-	}
+	return loopbackName
 }
 
 // Subtract returns what the cores with the indexes cpus and the network did between earlier and r.
@@ -64,10 +67,9 @@ func (r MachineReading) Subtract(earlier MachineReading, cpus []int) record.Mach
 		machine.StolenMicros += toMicros(after.Steal - before.Steal)
 		machine.IdleMicros += toMicros(after.Idle - before.Idle)
 	}
-	machine.ReceivedPacketCount = r.traffic.ReceivedPacketCount - earlier.traffic.ReceivedPacketCount
-	machine.SentPacketCount = r.traffic.SentPacketCount - earlier.traffic.SentPacketCount
-	machine.ReceivedBytes = r.traffic.ReceivedBytes - earlier.traffic.ReceivedBytes
-	machine.SentBytes = r.traffic.SentBytes - earlier.traffic.SentBytes
+	before, after := earlier.traffic, r.traffic
+	machine.ReceivedPacketCount, machine.SentPacketCount = int64(after.RxPackets-before.RxPackets), int64(after.TxPackets-before.TxPackets)
+	machine.ReceivedBytes, machine.SentBytes = int64(after.RxBytes-before.RxBytes), int64(after.TxBytes-before.TxBytes)
 	return machine
 }
 

@@ -29,7 +29,7 @@ func TestMachineCountsOnlyItsCores(t *testing.T) {
 	later := MachineReading{
 		time:    time.Time{}.Add(10 * time.Second),
 		cores:   map[int64]procfs.CPUStat{0: {User: 10}, 1: {User: 2, System: 1, SoftIRQ: 1, Iowait: 1, Steal: 2, Idle: 3}},
-		traffic: record.Machine{ReceivedPacketCount: 7, SentPacketCount: 6, ReceivedBytes: 70, SentBytes: 60},
+		traffic: procfs.NetDevLine{RxPackets: 7, TxPackets: 6, RxBytes: 70, TxBytes: 60},
 	}
 	assert.Equal(t, record.Machine{
 		CoreCount: 1, LengthMicros: 10e6, BusyMicros: 4e6, IOWaitMicros: 1e6, StolenMicros: 2e6, IdleMicros: 3e6,

@@ -8,7 +8,7 @@ type Machine struct {
 	LengthMicros int64 // Of the measurement, which is shorter than the load period on a host that joined late.
 	// These four are summed over the cores.
 	BusyMicros, IOWaitMicros, StolenMicros, IdleMicros int64
-	// TCP segments and UDP datagrams, and the bytes of IPv4. On loopback, each packet is both received and sent.
+	// The traffic of the interface to the other hosts. On loopback, each packet is both received and sent.
 	ReceivedPacketCount, SentPacketCount, ReceivedBytes, SentBytes int64
 }
 
