@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/ledger"
+	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -62,7 +63,18 @@ func (m *interleaving) makeAuthorizationTransactions() (transactions []*protocol
 		}
 		transactions = append(transactions, content.AttachSignature(protocol.Signature{}))
 	}
-	return transactions
+	return append(transactions, m.makeFreezeChange())
+}
+
+// makeFreezeChange freezes or unfreezes the first account, which gives half of the authorizations.
+func (m *interleaving) makeFreezeChange() *protocol.Transaction {
+	chain, allocations := &ledgertest.Chain{Network: m.network, State: m.reference}, m.network.Allocations[0]
+	kind := []protocol.ActionKind{protocol.ActionFreeze, protocol.ActionUnfreeze, protocol.ActionUnfreeze}[m.random.IntN(3)]
+	m.nonces[0][1]++
+	content := chain.ApproveAction(kind, allocations[0].Address, 0).
+		NewContent(m.network.ID, allocations[1].Address, m.nonces[0][1], m.reference.Head().Header.Time+1)
+	content.Key, content.HasMaxFee, content.MaxFee = m.keys[1], true, 1
+	return content.AttachSignature(protocol.Signature{})
 }
 
 // executeReference executes a new block on the reference state.
@@ -247,7 +259,7 @@ func runInterleaving(t *testing.T, random *rand.Rand) {
 	// The accounts end shortly before a power of two, at which the link subtree gains a level.
 	w := newWorkload(workloadOptions{
 		accountCount: 1<<(10+random.IntN(4)) - random.IntN(500), recentKeyCount: 300 * random.Uint64N(2),
-		nonceStride: 3 * random.Uint64N(2),
+		nonceStride: 3 * random.Uint64N(2), canFreeze: true,
 	})
 	w.random = random
 	m := &interleaving{workload: w, t: t, reference: w.network.NewState(t, 0), builder: new(checkpointBuilder)}

@@ -31,6 +31,7 @@ type workloadOptions struct {
 	nonceStride    uint64
 	recentKeyCount uint64
 	isUniform      bool // No transfer has a firm.
+	canFreeze      bool
 	version        protocol.FormatVersion
 }
 
@@ -49,7 +50,8 @@ type workload struct {
 func newWorkload(options workloadOptions) *workload {
 	w := &workload{
 		workloadOptions: options,
-		network:         ledgertest.NewNetwork(ledgertest.Options{Stakes: []uint64{1}, Fee: 1}), random: rand.New(rand.NewPCG(1, 2)),
+		network:         ledgertest.NewNetwork(ledgertest.Options{Stakes: []uint64{1}, Fee: 1, CanFreeze: options.canFreeze}),
+		random:          rand.New(rand.NewPCG(1, 2)),
 	}
 	balance := uint64(min(1e12, 1e18/w.accountCount))
 	for index := range w.accountCount {
