@@ -54,10 +54,19 @@ export interface MessageReport {
   statusReport: string;
 }
 
-const payOptionNames = new Set([
+const payOptionNames = [
   "accounts", "total", "maxFee", "acceptsUnreadyRecipients", "omitsLongRemittance", "paysEarly", "allowsDuplicates", "duplicateDays",
   "ignoredBatchIds", "retriesRejected", "withdraws", "isDryRun",
-]);
+];
+
+/** A mistyped isDryRun would pay, and a mistyped bound would select another period. */
+function checkOptions<Options extends object>(options: Options, names: string[]): Options {
+  const unknownName = Object.keys(options).find((name) => !names.includes(name));
+  if (unknownName !== undefined) {
+    throw new NaloraError("invalid_input", `option ${unknownName} is unknown, expected ${names.join(", ")}`);
+  }
+  return checkDefined(options);
+}
 
 function checkFile(name: string, content: FileContent): FileContent {
   if (!(content instanceof Uint8Array)) {
@@ -73,11 +82,7 @@ export class Wallet extends BasicWallet {
 
   /** Pays each transfer of a pain.001 message once per MsgId, from any device. Repeat the call unchanged until the report is final. */
   async payMessage(message: FileContent, options: PayMessageOptions = {}): Promise<MessageReport> {
-    const unknownName = Object.keys(options).find((name) => !payOptionNames.has(name));
-    if (unknownName !== undefined) { // A mistyped isDryRun or withdraws would pay.
-      throw new NaloraError("invalid_input", `option ${unknownName} is unknown, expected ${[...payOptionNames].join(", ")}`);
-    }
-    const { accounts = new Uint8Array(), total, maxFee, ignoredBatchIds, ...flags } = checkDefined(options);
+    const { accounts = new Uint8Array(), total, maxFee, ignoredBatchIds, ...flags } = checkOptions(options, payOptionNames);
     if (total === 0n || flags.duplicateDays === 0) { // The module reads 0 as the default.
       throw new NaloraError("invalid_input", "total or duplicateDays is 0, expected 1 or more");
     }
@@ -88,7 +93,7 @@ export class Wallet extends BasicWallet {
 
   /** Returns the camt.053 message of a period. A bound is a date in UTC, or an RFC 3339 time whose offset the message's dates get. */
   async exportStatement(options: { from?: string; before?: string; accounts?: FileContent } = {}): Promise<string> {
-    const { from, before, accounts = new Uint8Array() } = checkDefined(options);
+    const { from, before, accounts = new Uint8Array() } = checkOptions(options, ["from", "before", "accounts"]);
     return this.callMethod("exportStatement", { from, before }, undefined, checkFile("accounts", accounts));
   }
 }

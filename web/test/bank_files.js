@@ -29,7 +29,9 @@ void test("a pain.001 message is paid once from two devices, and its payee's cam
   }
   assert.equal((await payer.getBalance()).amount, 200_000n - 100_350n - 40n);
   assert.match(await second.exportStatement({ accounts }), /CLBD.*>990\.00<.*<EndToEndId>E-2<.*<IBAN>DE89370400440532013000</s);
-  await assert.rejects(second.exportStatement({ from: "yesterday" }), { code: "invalid_input" });
+  for (const options of /** @type {any[]} */ ([{ from: "yesterday" }, { to: "2027-01-01" }])) {
+    await assert.rejects(second.exportStatement(options), { code: "invalid_input" });
+  }
 });
 
 void test("the transfers of a large message share their requests", async (context) => {
