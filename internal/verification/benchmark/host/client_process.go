@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/nalora/nalora/internal/verification/benchmark"
+	"github.com/nalora/nalora/internal/verification/benchmark/meter"
 	"github.com/nalora/nalora/internal/verification/benchmark/record"
 	"github.com/nalora/nalora/protocol"
 )
@@ -53,8 +54,9 @@ func (r *runner) startClient(process benchmark.Process) error {
 	job := clientJob{
 		Scenario: r.Scenario, Network: r.environment.Network, Process: process, ProcessCount: r.Inventory.CountProcesses(process.Role),
 		SetupTime: protocol.NewTimestamp(r.setupTime), Fingerprint: r.record.Fingerprint,
-		CoreCount:  runtime.GOMAXPROCS(0) / max(1, len(r.listOwnIndexes(benchmark.RoleLoad))),
-		PathPrefix: filepath.Join(r.RecordDirectory, process.String()),
+		CoreCount:    runtime.GOMAXPROCS(0) / max(1, len(r.listOwnIndexes(benchmark.RoleLoad))),
+		BallastBytes: r.computeBallast(),
+		PathPrefix:   filepath.Join(r.RecordDirectory, process.String()),
 	}
 	if slices.Contains(r.Profiles, process) {
 		job.ProfilePrefix = filepath.Join(r.OutputDirectory, process.String())
@@ -79,6 +81,14 @@ func (r *runner) startClient(process benchmark.Process) error {
 		err = syscall.Setpriority(syscall.PRIO_PGRP, c.command.Process.Pid, walletNiceness)
 	}
 	return errors.Join(err, json.NewEncoder(input).Encode(job))
+}
+
+// computeBallast gives the load processes of a host without nodes an eighth of its memory together.
+func (r *runner) computeBallast() int {
+	if len(r.nodes) > 0 {
+		return minBallastBytes
+	}
+	return min(max(meter.ReadTotalMemory()/8/len(r.host.Processes), minBallastBytes), maxBallastBytes)
 }
 
 func (c *clientProcess) readStatuses(decoder *json.Decoder) {

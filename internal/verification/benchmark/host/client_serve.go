@@ -34,18 +34,20 @@ const ClientsCommand = "clients"
 const (
 	statusInterval = time.Second
 	minLoadThreads = 3
-	// ballastBytes are allocated and never touched. They make a load process collect garbage only after as many further bytes.
-	ballastBytes = 256 << 20
+	// The bounds of clientJob.BallastBytes.
+	minBallastBytes, maxBallastBytes = 256 << 20, 2 << 30
 )
 
 // clientJob is the first JSON value that a load or wallet process reads. The second is a clientStart, and the third, of any type,
 // begins the audit. The end of the input ends the process early, with its record.
 type clientJob struct {
-	Scenario      *benchmark.Scenario
-	Network       *client.Network
-	Process       benchmark.Process
-	ProcessCount  int // Of its role.
-	CoreCount     int // Its equal part of the cores of its host, among the load processes.
+	Scenario     *benchmark.Scenario
+	Network      *client.Network
+	Process      benchmark.Process
+	ProcessCount int // Of its role.
+	CoreCount    int // Its equal part of the cores of its host, among the load processes.
+	// BallastBytes are allocated and never touched. They make a load process collect garbage only after as many further bytes.
+	BallastBytes  int
 	SetupTime     protocol.Timestamp
 	Fingerprint   string
 	PathPrefix    string // Of its record and its IDs.
@@ -187,8 +189,8 @@ func (s *clientServer) runLoad(ctx context.Context, environment load.Environment
 	if err := generator.Connect(s.started); err != nil {
 		s.logger.Warn("starting without every connection", "error", err)
 	}
-	defer runtime.KeepAlive(make([]byte, ballastBytes))
-	prefaultHeap(share.EstimatedCores)
+	defer runtime.KeepAlive(make([]byte, s.BallastBytes))
+	prefaultHeap(int(min(1, share.EstimatedCores) * float64(minBallastBytes+s.BallastBytes)))
 	// Each idle thread is woken for every few packets, which costs more than handling them.
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(minLoadThreads, min(s.CoreCount, int(2*share.EstimatedCores)+2))))
 	clock, err := s.waitForStart()
@@ -218,9 +220,9 @@ func (s *clientServer) runLoad(ctx context.Context, environment load.Environment
 
 // prefaultHeap maps memory for the first seconds of the load. A virtual machine's first access to a page costs as much as a transfer,
 // and the backlog that this causes needs further memory.
-func prefaultHeap(estimatedCores float64) {
+func prefaultHeap(byteCount int) {
 	runtime.GC()
-	memory := make([]byte, int(min(1, estimatedCores)*2*ballastBytes))
+	memory := make([]byte, byteCount)
 	for offset := 0; offset < len(memory); offset += os.Getpagesize() {
 		memory[offset] = 1
 	}

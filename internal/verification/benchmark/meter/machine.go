@@ -93,3 +93,13 @@ func MeasureFsync(directory string) (_ time.Duration, err error) {
 	slices.Sort(durations)
 	return durations[appendCount/2], nil
 }
+
+// ReadTotalMemory returns the machine's memory in bytes.
+func ReadTotalMemory() int {
+	if proc, err := procfs.NewDefaultFS(); err == nil {
+		if memory, err := proc.Meminfo(); err == nil && memory.MemTotalBytes != nil {
+			return int(*memory.MemTotalBytes)
+		}
+	}
+	return 0
+}

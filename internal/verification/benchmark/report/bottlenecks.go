@@ -39,7 +39,7 @@ func (u Utilization) String() string {
 // Bottleneck names what limits one shard.
 type Bottleneck struct {
 	Shard int    `json:"shard"`
-	Cause string `json:"cause"` // "leader", "member", "gateway", "load" or "none".
+	Cause string `json:"cause"` // "leader", "member", "gateway", "load" or "none". A late load adds " and load" to the first three.
 	// Leader led for the longest time, and LeaderCount validators led at all.
 	Leader      Utilization `json:"leader,omitzero"`
 	LeaderCount int         `json:"leader_count"`
@@ -112,17 +112,23 @@ func findNeededMember(validators []Utilization, committee []record.Member) Utili
 	return Utilization{}
 }
 
+// nameCause puts a trailing gateway first, because the phones that wait for it then saturate the load's processes too.
 func (b *Bottleneck) nameCause() string {
-	candidates := []Utilization{b.Leader, b.Member, b.Gateway, b.Load}
-	switch busiest := slices.MaxFunc(candidates, compareUtilizations); {
-	case b.Load.Lag > maxSendLagP99Millis:
-		return "load"
-	case busiest.getShare() >= minSaturatedShare:
-		return [...]string{"leader", "member", "gateway", "load"}[slices.Index(candidates, busiest)]
+	candidates := []Utilization{b.Leader, b.Member, b.Gateway}
+	cause, busiest := "none", slices.MaxFunc(candidates, compareUtilizations)
+	isLoadLate := b.Load.Lag > maxSendLagP99Millis
+	switch {
 	case b.Gateway.Lag > maxGatewayLagMillis:
-		return "gateway"
+		cause = "gateway"
+	case busiest.getShare() >= minSaturatedShare:
+		cause = [...]string{"leader", "member", "gateway"}[slices.Index(candidates, busiest)]
+	case isLoadLate || b.Load.getShare() >= minSaturatedShare:
+		return "load"
 	}
-	return "none"
+	if isLoadLate {
+		return cause + " and load"
+	}
+	return cause
 }
 
 func buildBottleneckTable(r *Report) table {

@@ -67,11 +67,12 @@ func TestSelectedRanksEqualThoseOfASort(t *testing.T) {
 
 func TestBottleneckIsALateLoadOrTheBusiestProcess(t *testing.T) {
 	for expectedCause, bottleneck := range map[string]Bottleneck{
-		"none":    {Leader: Utilization{MachineShare: 0.7}},
-		"leader":  {Leader: Utilization{MachineShare: 0.9}, Member: Utilization{MachineShare: 0.8}},
-		"member":  {Leader: Utilization{OwnShare: 0.1, MachineShare: 0.9}, Member: Utilization{OwnShare: 0.2, MachineShare: 0.9}},
-		"gateway": {Gateway: Utilization{Lag: 900}},
-		"load":    {Leader: Utilization{MachineShare: 1}, Load: Utilization{Lag: 200}},
+		"none":             {Leader: Utilization{MachineShare: 0.7}},
+		"leader":           {Leader: Utilization{MachineShare: 0.9}, Member: Utilization{MachineShare: 0.8}},
+		"member":           {Leader: Utilization{OwnShare: 0.1, MachineShare: 0.9}, Member: Utilization{OwnShare: 0.2, MachineShare: 0.9}},
+		"gateway":          {Gateway: Utilization{Lag: 900}},
+		"load":             {Load: Utilization{Lag: 200}},
+		"gateway and load": {Gateway: Utilization{Lag: 900}, Load: Utilization{Lag: 9000}},
 	} {
 		assert.Equal(t, expectedCause, bottleneck.nameCause())
 	}

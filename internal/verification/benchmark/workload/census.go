@@ -8,11 +8,11 @@ import (
 	"github.com/nalora/nalora/internal/verification/benchmark"
 )
 
-// The load's CPU time for each kind of work, in microseconds. A batch is one request with its packets and its responses.
-const rowCost, batchCost, phoneCost, readCost = 12, 130, 500, 90
+// The load's CPU time for each kind of work, in microseconds, on small virtual machines. A batch is one request with its packets and its responses.
+const rowCost, batchCost, phoneCost, readCost = 15, 200, 1000, 200
 
-// connectionCost is the weight of a long-lived connection, which the garbage collector scans. It also keeps a process below 7,500.
-const connectionCost = 400
+// connectionCost is the weight of a long-lived connection, which the garbage collector scans. It also keeps a process below 12,000.
+const connectionCost = 250
 
 // The SDK's shortest intervals between two batches of one client to one shard.
 const submissionInterval, creditInterval = 5 * time.Millisecond, 20 * time.Millisecond
