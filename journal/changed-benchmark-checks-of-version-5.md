@@ -16,4 +16,8 @@ A reading of `internal/verification/benchmark/check`, `cmd/nalora-bench` and `sc
 | `known_issues_test.go` | An undecided promise also counts as the issue's presence. | Stricter: a fix must now decide the promise. |
 | `run_test.go` | None, but `ignoreUndecided` accepted every undecided fact. | **Weaker, and repaired.** With the new causes, an unread balance or a paused load would have passed every scenario test. `ignoreExplainedWaits` accepts only the two causes that existed before. |
 
+A second reading, by another model, compared `ignoreExplainedWaits` with the promise's exceptions. **It excused more than they do.** One cause stood for a faulty gateway, a backlog and a phone's losses, so any scenario test accepted a wait beyond 3 s
+that a backlog explained, and no exception covers a backlog. It also accepted a debit without a verified credit, which another check then failed anyway. The failover now has a cause of its own, and `ignoreFailovers` accepts only that: the promise is a shard's,
+and a client needs time to leave a gateway that the test itself made faulty. Every test passed with it.
+
 With a lost load process, the balances of the accounts that its rows name hold only within a range, and money that is lost within it goes unseen. The report counts those as `inexact_facts`.

@@ -11,6 +11,7 @@ import (
 	"github.com/nalora/nalora/internal/verification/benchmark/record"
 	"github.com/nalora/nalora/internal/verification/benchmark/workload"
 	"github.com/nalora/nalora/internal/verification/byzantine"
+	"github.com/nalora/nalora/protocol"
 )
 
 // Requirement compares one figure with its upper limit. A figure without samples misses it.
@@ -143,7 +144,7 @@ func countUnsettled(h *history.History) []Requirement {
 			unsettledCount++
 		}
 		if h.Rows[index].Kind == workload.KindForward && h.IsFundedForward(index) {
-			if forwardCount++; result == record.ResultRefused || result == record.ResultRejected {
+			if forwardCount++; result == record.ResultRejected || h.Outcomes[index].Reason == int64(protocol.ReasonInsufficientFunds) {
 				rejectedCount++
 			}
 		}

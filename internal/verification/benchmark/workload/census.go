@@ -8,7 +8,8 @@ import (
 	"github.com/nalora/nalora/internal/verification/benchmark"
 )
 
-// The load's CPU time for each kind of work, in microseconds, on small virtual machines. A batch is one request with its packets and its responses.
+// The load's CPU time for each kind of work, in microseconds, on small virtual machines.
+// A batch is one request with its packets and its responses.
 const rowCost, batchCost, phoneCost, readCost = 15, 200, 1000, 200
 
 // connectionCost is the weight of a long-lived connection, which the garbage collector scans. It also keeps a process below 12,000.
