@@ -11,29 +11,36 @@ import (
 const (
 	// overrunTime applies to the smallest block limit. On one core, the measured times of its checks and its execution overlap.
 	overrunTime = 2 * processingAllowance
+	// overrunViewCount finalized views, and at least paceWindow, after its last overrun, a member tries to execute again.
+	overrunViewCount = 16
 	// maxLeaderOverruns is the number of consecutive overruns after which a leader gives up its term.
 	maxLeaderOverruns = 4
 )
 
-// overrunState describes the work that has exceeded overrunTime since the last block that did not.
+// overrunState describes the work that has taken too long since the last block that did not.
 type overrunState struct {
-	count int // Of executions.
-	at    time.Time
+	count          int // Of executions.
+	at             time.Time
+	remainingViews int
 }
 
 // ReportOverrun tells the engine that a signature check or a Tick has taken too long.
-func (e *Engine) ReportOverrun(now time.Time) { e.overrun.at = now }
+func (e *Engine) ReportOverrun(now time.Time) {
+	e.overrun.at, e.overrun.remainingViews = now, overrunViewCount
+}
 
-// hasOverrun ends by itself in a stall, so faulty leaders cannot keep the honest ones skipped.
-func (e *Engine) hasOverrun() bool { return e.tickedAt.Sub(e.overrun.at) < paceWindow }
+// isOverrunRecent ends by itself in a stall, so faulty leaders cannot prolong it.
+func (e *Engine) isOverrunRecent() bool {
+	return e.epoch.isExecutionLagging || e.tickedAt.Sub(e.overrun.at) < paceWindow
+}
 
 // isBehindInput is what this validator tells the others, whatever they say of themselves.
-func (e *Engine) isBehindInput() bool { return e.epoch.isExecutionLagging || e.hasOverrun() }
+func (e *Engine) isBehindInput() bool { return e.isOverrunRecent() || e.overrun.remainingViews > 0 }
 
 // isShortOfCPU reports whether this validator leaves the verification and the execution to faster members. If those are no majority,
 // the whole shard is overloaded, and that would only keep it from working ahead. One whose execution lags can execute no proposal anyway.
 func (e *Engine) isShortOfCPU() bool {
-	return e.epoch.isExecutionLagging || (e.hasOverrun() && e.hasFastMajority())
+	return e.epoch.isExecutionLagging || (e.isBehindInput() && e.hasFastMajority())
 }
 
 // hasFastMajority reports whether the other active members that are not short of CPU time hold over half of the stake.
@@ -50,14 +57,14 @@ func (e *Engine) IsMemberShortOfCPU(id peer.ID) bool {
 	return isMember && e.epoch.members[index].status.IsShortOfCPU
 }
 
-// isTooSlowToLead is isShortOfCPU, except that a few slow blocks do not end a term.
+// isTooSlowToLead lets an established leader have a few slow blocks.
 func (e *Engine) isTooSlowToLead() bool {
 	epoch := e.epoch
 	isEstablished := epoch.getLeaderIndex(epoch.view) == epoch.selfIndex && !epoch.establishedAt.Before(epoch.termEnteredAt)
-	return e.isShortOfCPU() && (!isEstablished || epoch.isExecutionLagging || e.overrun.count >= maxLeaderOverruns)
+	return e.isOverrunRecent() && e.isShortOfCPU() && (!isEstablished || epoch.isExecutionLagging || e.overrun.count >= maxLeaderOverruns)
 }
 
-// finishExecutions ends the executions of the previous Tick, and compares their time with overrunTime.
+// finishExecutions ends the executions of the previous Tick, and reports an overrun if they took too long.
 func (e *Engine) finishExecutions(now time.Time) {
 	var verificationTime, executionTime time.Duration
 	var size float64

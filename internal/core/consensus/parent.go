@@ -13,7 +13,7 @@ import (
 func (e *Engine) fetchDueParent(now time.Time) {
 	epoch := e.epoch
 	epoch.isParentOverdue = false
-	if epoch.isLagging || e.isBehindInput() || !e.pollDeadline(now, e.getDueTime()) {
+	if epoch.isLagging || e.isOverrunRecent() || !e.pollDeadline(now, e.getDueTime()) {
 		return
 	}
 	if parentView, isKnown := epoch.findParentView(); isKnown && parentView > epoch.committedView {

@@ -63,7 +63,7 @@ func TestViewOfALoadedShardMayTakeLonger(t *testing.T) {
 	r.enterView(1)
 	assert.Equal(t, creditBlockCost, r.proposeBlocks(15, consensus.BaseGracePeriod))
 	r.loadAllowance = 0
-	assert.Equal(t, creditBlockCost/2, r.proposeBlocks(1, consensus.BaseGracePeriod))
+	assert.InDelta(t, creditBlockCost*2/3, r.proposeBlocks(1, consensus.BaseGracePeriod), 1)
 }
 
 func TestQuickViewsOfSmallBlocksPermitNoLargeBlock(t *testing.T) {
