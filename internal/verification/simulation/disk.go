@@ -53,6 +53,9 @@ func requireSuccess(err error) {
 // installSigner gives the host a new disk that holds only its keys, and a complete vote log if requested.
 func (h *host) installSigner(hasCompleteLog bool) {
 	h.disk.memory, h.disk.isIntact = vfs.NewCrashableMem(), hasCompleteLog
+	if h.shard.plan.hasFullBlocks { // It has no power loss, for which each synced byte is stored twice.
+		h.disk.memory = vfs.NewMem()
+	}
 	requireSuccess(keys.CreateSigner(h.disk.memory, signerDirectory, h.nodeKey, h.consensusKey))
 	if hasCompleteLog {
 		log, _, err := store.OpenLog(h.disk.memory, voteLogDirectory)

@@ -67,7 +67,7 @@ func (p *plan) hasBursts() bool { return p.seed%burstRunInterval == 2 && len(p.s
 func (p *plan) getMirrorBytes() uint64 {
 	switch {
 	case p.hasFullBlocks:
-		return 32 << 20
+		return 8 << 20
 	case p.hasBursts():
 		return 2 << 20
 	}

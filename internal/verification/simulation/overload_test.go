@@ -1,8 +1,8 @@
 package simulation
 
 import (
-	"fmt"
 	"regexp"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -126,17 +126,12 @@ func (r overloadRun) measure(t *testing.T, s *shard) (result overloadResult) {
 
 func TestOverloadOnUnequalMachinesRemovesNoLeader(t *testing.T) {
 	skipIfShort(t)
-	for seed := range uint64(3) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			r := overloadRun{
-				seed: seed + 1, stakes: []uint64{20, 15, 12, 12, 11, 10, 10, 10}, duration: 6 * time.Second, rate: 60000, maxSpeed: 1,
-				stolenShare: 0.3,
-			}
-			result := r.measure(t, r.start())
-			require.Zero(t, result.termCount)
-			require.Less(t, result.rate, r.rate*3/4, "the shard must be overloaded")
-			require.Less(t, result.idleShare, 0.5)
-		})
+	defer debug.SetGCPercent(debug.SetGCPercent(50)) // The run holds about 2 GB.
+	r := overloadRun{
+		seed: 1, stakes: []uint64{20, 15, 12, 12, 11, 10, 10, 10}, duration: 6 * time.Second, rate: 60000, maxSpeed: 1, stolenShare: 0.3,
 	}
+	result := r.measure(t, r.start())
+	require.Zero(t, result.termCount)
+	require.Less(t, result.rate, r.rate*3/4, "the shard must be overloaded")
+	require.Less(t, result.idleShare, 0.5)
 }

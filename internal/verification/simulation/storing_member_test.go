@@ -43,6 +43,22 @@ func TestNeededSlowMemberDelaysNoTransferAndCatchesUp(t *testing.T) {
 	}
 }
 
+// The first 12 of 25 equal members are slow or stopped, so the others hold the smallest majority.
+func TestSmallestFastMajorityIncludesALeader(t *testing.T) {
+	skipIfShort(t)
+	const lastSlowIndex = 11
+	s := startShardWithSlowMembers(1, "", 1, 1, 2*time.Millisecond, 0, func(p *plan) {
+		p.faultPeriod, p.shards[0].stakes = 12*time.Second, slices.Repeat([]uint64{1}, 25)
+	})
+	s.RunAt(2*time.Second, func() {
+		for _, h := range s.validators[:lastSlowIndex] {
+			h.slow = slowState{until: s.plan.faultPeriod, verificationDelay: time.Hour, executionDelay: maxSlowExecution}
+		}
+	})
+	s.RunAt(8*time.Second, func() { s.validators[lastSlowIndex].restartProcess(time.Hour) })
+	require.Less(t, s.measureLongestWait(t), certificationLimit)
+}
+
 func TestSlowMemberKeepsEveryBlockThatItSignedThroughAPowerLoss(t *testing.T) {
 	skipIfShort(t)
 	for _, losesData := range []bool{false, true} {
