@@ -39,3 +39,18 @@ A member used to pass on that some gateway had responded. For the off-site gatew
 Copied vote logs used to wait for every other shard. With an off-site gateway they wait only for the gateways.
 
 The sites are in a file of their own. Released wallets refuse an unknown field in the list and in the network file.
+
+## Restoring after a ceremony
+
+A restore took the newest snapshot, and chose between branches only where segments of both began. After `--lost-archive` it therefore restored the abandoned branch, in silence, until the new one had a snapshot.
+
+| Option | Verdict |
+| --- | --- |
+| Upload a snapshot at once | It takes a minute for a large state, and only a gateway can. |
+| Upload the order | It does not show that it took effect, and its keys can have been replaced. |
+| Upload the first new block with its certificate | Chosen. It verifies like any segment, and certifies the blocks before it, for which the abandoned segment has no usable certificate. |
+
+An archive that was unreachable from the ceremony until the loss of every node has no evidence of it.
+
+That block also made it safe to skip an invalid object, which could have been the only sign of the new branch. At the end of the archive a stray object and a damaged one look alike. There the restore fails if as many copies list
+the object as the last valid one, so an archive with one copy still reports a stray object at its end as an error.

@@ -32,6 +32,20 @@ The simulator restarts the leader three times under a transfer every 10 ms, with
 
 The guess that the members' timeout was the whole cost was wrong. They changed the term in 4 ms, but the new leader had nothing to propose: gateways sent their batches to the old one alone until those were 190 ms old.
 
+## The gateway's drain
+
+Two shards at 2,000 transfers/s, with phones and firms. Each of one shard's three gateways was stopped for 1 s. Three runs each, alternately, on 16 Zen 5 cores:
+
+| The stopping gateway | Same-shard p99, ms | Cross-shard p99, ms | Longest cross-shard wait, ms | Debits over 200 ms at one stop |
+| --- | --- | --- | --- | --- |
+| Just exits | 115, 119, 113 | 575, 605, 635 | 1,012, 1,041, 1,038 | 6 to 20 |
+| Refuses new elements, and finishes the others | 1,564, 114, 127 | 1,860, 558, 591 | 2,811, 730, 793 | 0 to 3 |
+
+In the drain's first run, both shards and the load process paused a second before the first stop, while other programs used 60% of those cores. The last column omits that run.
+
+We had expected the drain to lower p99, which was within its limit already. It saves the datagrams in flight, whose phones otherwise wait for their retry: a connection reports the exit at once. The cross-shard tail is the 500 ms that slices
+wait for the off-site gateway. A first version refused with an error, which ended the whole stream of a firm, and raised the cross-shard p99 from 550 to 603 ms in three runs each.
+
 ## The last stop
 
 `scenarios/last-stop.toml` restarts four validators on two cores each and two gateways at once, from fc9d777 to version 5, under 1,500 transfers/s. A wrapper removed `datagram_listen` from the
@@ -48,5 +62,5 @@ old release could save most of the 4.5 s, but needs twice the memory and a secon
   of the closing epoch counted as invalid, not stale, on top of the activating block. After both fixes, seeds 5,000 to 5,999 passed, with 1,708 activations, 3,955 rollbacks and 149 nodes left behind. So did 7,000 to 7,599 with off-site gateways.
 - A seeded bug that lets one gateway suffice survived 439 seeds. The checker ran every 100 ms, by which time the simulated operator had upgraded the gateways that were left behind. It now runs before each installation, and seed 11 catches it.
 - The test with real processes takes 43 to 70 s. Its waits exclude the spans in which a sleep of 10 ms and one durable write took over 50 ms in the test's own process, because a starved machine would otherwise
-  fail it. Alone on two cores, the longest wait was 607 ms with those spans and 582 ms without. Two copies on two cores with `GOMAXPROCS=32` passed in 190 s, one of them with 2.2 s and 1.4 s.
+  fail it, but at most 1 s of each wait. Alone on two cores, the longest wait was 607 ms with those spans and 582 ms without. Two copies on two cores with `GOMAXPROCS=32` passed in 190 s, one of them with 2.2 s and 1.4 s.
   So did 12 of 12 runs at idle priority under a load average of 130 to 150, whose longest waits with those spans were 0.7 to 2.5 s.
