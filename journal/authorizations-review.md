@@ -33,3 +33,5 @@
   [the design's note](authorizations.md) reports; it was not tested.
 - A repeat does not compare a lifetime, and compares an explicit expiry only while the authorization is open.
 - `guaranteed` does not show that the payer is frozen already, because a freeze is private.
+
+The first and the last [have since been fixed](authorizations.md#a-frozen-payer).

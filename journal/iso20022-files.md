@@ -21,8 +21,28 @@ characters with a text of 140 must fit a reference of 64 bytes.
 
 ## Checks
 
-`xmllint` accepts the statements with ISO's camt.053.001.08 schema, among them an empty one, and the reports of version 10 with its schema. For version 03 only a bank's profile
-was available, which admits no status but RJCT.
+These were run once by hand, because the schemas are not part of the project. `xmllint` accepts:
+
+- With ISO's camt.053.001.08: an empty statement, one of 100,000 payments, and those of a payer and a payee with 2,000 captures, refunds and holds.
+- With ISO's pain.002.001.03 and .10, as the repository phoughton/pyiso20022 has them: 125 reports each, with every combination of five results for three transfers, and the reports
+  of real payouts.
+
+The schemas do not list the external codes, such as `PMDD` or `AM14`, so those are unchecked.
+
+20 generated variants of one message and 26 forms that imitate exporters gave two faults. A byte order mark with a declaration of ISO-8859-1 **garbled the references**, and the valid `SplmtryData` was
+refused. Both are fixed. Still refused, with their cause: an envelope or a signature around the message, no namespace, the German pain.001.003.03, XML 1.1, undeclared Windows-1252, a decimal comma, and
+a NUL or Ctrl-Z at the end. No file came from a real bank's program.
+
+## One implementation
+
+A payout never depended on its journal, so package `bankfile` runs the command's engine without one, and the proxy and the apps call that package.
+
+| Option for the npm package | Verdict |
+| --- | --- |
+| A smaller engine for messages | It would lack the duplicate search and the wait for other batches, or repeat them. |
+| The page's module | It would grow from 1,274 to 3,782 kB. The duplicate search imports the spreadsheet reader. |
+| A second module that `Wallet` loads on demand | Bundlers would copy both, and each rebuild would add 3.8 MB to the repository. |
+| **A second entry point, built for the archive only** | Chosen |
 
 ## Measurements
 
@@ -37,3 +57,15 @@ A devnet of two shards, each with one validator and one gateway, shared two core
 
 A profile of the third `pay` had 2.3 s in reading the message, 2.3 s in signing, 2.2 s in reading the earlier entries, and 2.3 s in comparing dates within their references, which
 only a spreadsheet can have reformatted. Without that comparison, two more series took 8.3, 9.5 and 9.9 s, and 6.8, 9.5 and 11.0 s.
+
+The same devnet and cores, around 9191f81f and 38d914fc, at a load average of 20 to 60, one run each:
+
+| Step | Command | Proxy | Node.js |
+| --- | --- | --- | --- |
+| 3 transfers | 1.1 and 1.3 s | 2.6 s, after 200,000 payments | 1.4 s |
+| 100,000 transfers | 8.6 s | 8.3 s, and 6.5 s to repeat it | 147 s, at a load average of 220 |
+| Their camt.053 | 2.0 s | 2.8 s for 200,000 | 14.6 s, at the same load |
+| A request, its payment, a refund, a proof, a hold or a capture | 36 to 206 ms | 2 to 10 ms; a first capture 671 ms | 12 to 24 ms; a first refund 406 ms and capture 519 ms |
+
+The worst gap was Node.js, which sent each transfer in its own request: 10,000 took 40.9 s, and 100,000 had not ended after 240 s. Building the SDK's batches into the module gave only 36.8 s. Each signature yields to
+the event loop, so the one signing goroutine left about one transfer in a batch. With 256 of them it took 9.6 s, of which 3.3 s read a table of 100,000 IBANs.
