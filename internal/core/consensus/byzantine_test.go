@@ -111,6 +111,7 @@ func TestOnlyFullBlocksWithoutTheDueWorkPostponeTheDeadlineAndOnlyOnce(t *testin
 	for _, fillShare := range []float64{0, 1} {
 		c := startTestCluster(t, stallStakes)
 		c.establishLeader(c.nodes[1])
+		c.RunFor(2 * BaseGracePeriod)
 		c.nodes[1].isCensoring, c.nodes[2].isCensoring, c.fillShare = true, true, fillShare
 		gap, _ := c.measureWorkGap(5 * time.Second)
 		engine := c.nodes[6].engine

@@ -3,12 +3,14 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/nalora/nalora/internal/testnet/knownissue"
+	"github.com/nalora/nalora/protocol"
 )
 
 // The first leader keeps the members 60% busy beside a backlog. The next one would saturate them.
@@ -22,4 +24,15 @@ func TestKnownIssueLeaderThrottlesTheShard(t *testing.T) {
 		return blockCount
 	}
 	assert.Greater(knownissue.ExpectFailure(t), countBlocks(testBlockInterval*2/3), countBlocks(0)*9/10)
+}
+
+// A tenth leader would complete the half, but nine faulty leaders in a row would then exceed the bound at a round trip of 50 ms.
+func TestKnownIssueFastMajorityWithoutALeader(t *testing.T) {
+	document := protocol.StakeDocument{Members: slices.Repeat([]protocol.Member{{Stake: 10}}, 25)}
+	document.Members[0].Stake = 60
+	var leaderStake uint64
+	for _, index := range ListLeaderIndexes(&document) {
+		leaderStake += document.Members[index].Stake
+	}
+	assert.GreaterOrEqual(knownissue.ExpectFailure(t), 2*leaderStake, document.SumStake())
 }

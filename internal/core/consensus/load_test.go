@@ -15,7 +15,7 @@ import (
 func TestLoadExtendsTheWaitOfWorkByItsPartOfTheAllowance(t *testing.T) {
 	c := startTestCluster(t, equalStakes)
 	c.fillShare = 1
-	c.requireBlocks(2, time.Second)
+	c.RunFor(2 * BaseGracePeriod)
 	leader := c.getLeader()
 	for _, node := range c.nodes {
 		node.undeliveredAt = c.getTime()
@@ -30,7 +30,7 @@ func TestSlowViewEndsTheTermOnlyWithoutLoad(t *testing.T) {
 	for fillShare, isKept := range map[float64]bool{0: false, 1: true} {
 		c := startLedCluster(t, stallStakes)
 		c.fillShare = fillShare
-		c.requireBlocks(2, time.Second)
+		c.RunFor(2 * BaseGracePeriod)
 		term := c.nodes[6].getTerm()
 		for _, node := range c.nodes[1:] {
 			node.diskDelay = 2 * (BaseGracePeriod + minTermTimeout)
@@ -57,7 +57,7 @@ func TestFirstBlockOfALoadedShardMayUseItsPartOfTheAllowance(t *testing.T) {
 		c := startTestCluster(t, stallStakes)
 		c.fillShare = test.fillShare
 		c.establishLeader(c.nodes[1])
-		c.requireBlocks(3, time.Second)
+		c.RunFor(2 * BaseGracePeriod)
 		nextTerm := GetTerm(c.nodes[6].engine.epoch.view) + 1
 		c.nodes[1].isCensoring = true
 		c.delayMessages(func(_, _ *testNode, message *Message) time.Duration {
@@ -79,6 +79,7 @@ func TestFaultyLeadersOfALoadedShardLeaveAGracePeriodOfTheBound(t *testing.T) {
 			c := startDistantCluster(t, stakes, delay)
 			c.fillShare = 1
 			c.establishLeader(c.nodes[0])
+			c.RunFor(2 * BaseGracePeriod)
 			for _, leader := range c.nodes[:(len(stakes)-1)/3] {
 				leader.isCensoring, leader.withholdsVotes = true, true
 			}
@@ -87,6 +88,16 @@ func TestFaultyLeadersOfALoadedShardLeaveAGracePeriodOfTheBound(t *testing.T) {
 			assert.Less(t, gap, livenessBound-gatewayAllowance-BaseGracePeriod, "%d members, delay %s", len(stakes), delay)
 		}
 	}
+}
+
+func TestWorkThatWaitsAtTheStartOfAnEpochGetsNoSecondAllowance(t *testing.T) {
+	c := startLedCluster(t, stallStakes)
+	c.fillShare, c.epochDuration = 1, c.Now()+time.Second
+	engine := c.nodes[6].engine
+	require.True(t, c.RunUntil(2*time.Second, func() bool { return engine.epoch.number == 1 }))
+	engine.epoch.waitingSince = c.getTime()
+	assert.Equal(t, engine.timing.getGracePeriod(), engine.getDueTime().Sub(c.getTime()))
+	assert.Positive(t, engine.getLoadAllowance())
 }
 
 func TestLoadOutlastsAStallAndEndsInAnIdleShard(t *testing.T) {

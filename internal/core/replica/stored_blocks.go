@@ -83,7 +83,7 @@ func (a *application) StoreProposal(
 	if details.Successor != nil {
 		err = a.chain.SetSuccessor(protocol.HashValue(header), details.Successor)
 	}
-	return computeFillShare(countBlockSize(block)), err
+	return a.computeFillShare(countBlockSize(block)), err
 }
 
 // checkStoredBlock applies the checks of ExecuteProposal that rest on this validator's own knowledge. They apply to block, and not to

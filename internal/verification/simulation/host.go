@@ -246,8 +246,8 @@ func (p *process) openReplica() (*replica.Replica, error) {
 		ReadCreationTime: func(string) time.Time { return startTime.Add(h.disk.copiedAt) },
 		Network:          p, Compute: computeExecutor{p}, Random: random, Logger: logger,
 		MaxCatchUpBytes: s.plan.maxCatchUpBytes, Instances: p, RestartOrder: h.restartOrder, AbandonedBranch: h.abandonedBranch,
-		FindInvalidSignatures: p.findInvalidSignatures,
-		OffsiteGateways:       offsiteGateways, OffsiteWait: s.plan.offsiteWait, IsOffsiteGatewayLost: h.isOffsiteGatewayLost,
+		FindInvalidSignatures: p.findInvalidSignatures, FullBlockWork: s.plan.fullBlockWork,
+		OffsiteGateways: offsiteGateways, OffsiteWait: s.plan.offsiteWait, IsOffsiteGatewayLost: h.isOffsiteGatewayLost,
 	})
 }
 

@@ -103,7 +103,9 @@ func (r overloadRun) measure(t *testing.T, s *shard) (result overloadResult) {
 	s.trace = reasonCounter(result.reasonCounts)
 	height, term := len(s.history), consensus.GetTerm(s.votes.newestNotarized.view)
 	for _, h := range s.validators {
-		h.process.core.idleTime = 0
+		if h.process != nil {
+			h.process.core.idleTime = 0
+		}
 	}
 	s.progress.committedAt = s.Now()
 	for endAt := s.Now() + r.duration; s.Now() < endAt; s.RunFor(10 * time.Millisecond) {

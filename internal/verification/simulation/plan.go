@@ -19,6 +19,9 @@ const (
 	byzantineFaultPeriod = 12 * time.Second
 )
 
+// In one seed in loadedRunInterval every block with a transfer counts as full, so the timeouts have their whole load allowance.
+const loadedRunInterval = 7
+
 // One seed in byzantineRunInterval has a shard with profileByzantine.
 const byzantineRunInterval = 8
 
@@ -69,6 +72,7 @@ type plan struct {
 	// hasClosingSnapshots means that profileReversion takes its snapshots between a closing block's notarization and finalization.
 	hasClosingSnapshots bool
 	upgrade             upgradeDriver // Nil unless the run activates a protocol version.
+	fullBlockWork       int           // See replica.Config.FullBlockWork.
 	// offsiteWait, unless zero, makes the first gateway of each shard off-site, and is replica.Config.OffsiteWait.
 	offsiteWait time.Duration
 }

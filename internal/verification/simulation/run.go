@@ -50,6 +50,9 @@ func RunSeed(seed uint64, behavior byzantine.Name, trace io.Writer) Result {
 	if seed%3 != 0 {
 		plan.offsiteWait = offsite.DefaultMaxWait
 	}
+	if seed%loadedRunInterval == 0 {
+		plan.fullBlockWork = 1
+	}
 	plan.hasFirms = behavior == "" && seed%firmRunInterval == 1
 	switch {
 	case behavior != "":
