@@ -47,7 +47,7 @@ million holds on one shard. The holds do not expire during the measurement.
 An earlier run on a busier machine timed out while it opened the holds, because the SDK's `FileStore` wrote one file per hold. It no longer
 does. In that run, the shard changed its term about 26 times on timeouts. The cause is unknown.
 
-At 5a264eb5, on 16 cores of the same busy machine, the benchmark gave a p50 of 30.7, 17.8 and 22.7 ms without open holds, and 22.0, 11.3 and 11.9 ms with
+At 711f12f2, on 16 cores of the same busy machine, the benchmark gave a p50 of 30.7, 17.8 and 22.7 ms without open holds, and 22.0, 11.3 and 11.9 ms with
 a million. The p99 was 282, 260 and 264 ms, and 271, 250 and 251 ms. The noise exceeds any cost.
 
 ## A frozen payer
@@ -88,10 +88,10 @@ three times. It now has a node's headroom. These ran side by side on separate co
 | Transactions/s | Plain transfers | Holds and captures | Ratio |
 | --- | --- | --- | --- |
 | 1bb6b7fb, with the large headroom | 307k, 289k, 285k | 94k, 89k, 88k | 31% |
-| 497a6121, with a node's headroom | 383k, 350k, 344k | 78k, 74k, 73k | **21%: the target is missed** |
+| 711f12f2, with a node's headroom | 383k, 350k, 344k | 78k, 74k, 73k | **21%: the target is missed** |
 
-The rows do not compare the two commits. At 21%, the collector runs about once a second, and takes a fifth of the time to mark the extension and the attachment of 240,000 slots and reserves.
-Without it the ratio would be about 28%. A hold with its capture has five receipts against a transfer's two, and writes seven records and two nodes of the index. Meeting the target needs
+The rows do not compare the two commits. At 21%, the collector runs about once a second, and takes a fifth of the time to mark the extension and the attachment of about 230,000 slots and reserves.
+Without it the ratio would be about 28%. A hold with its capture has six receipts against a transfer's two, and writes seven records and two nodes of the index. Meeting the target needs
 attachments without pointers in the record store, and fewer records or receipts. The costs of 3 and 4 are a quarter below the 9.6 transfers that this pair now takes.
 
 ## Open work
