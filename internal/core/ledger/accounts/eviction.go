@@ -68,7 +68,10 @@ func (t *Table) evictPages() {
 	maxRecycledCount := 4 * t.GetRoundLength() // A round loads at most three pages for each item.
 	for ; stepCount > 0 && t.CountResidents() > p.maxResidentCount; stepCount-- {
 		pageIndex := p.queue[0]
-		p.queue = p.queue[1:]
+		if p.queue = p.queue[1:]; p.unverified.ContainsIndex(pageIndex) {
+			p.hasher.dropPage(pageIndex)
+			p.removeUnverified(pageIndex)
+		}
 		p.setDelta(pageIndex, t.CopyRecords(pageIndex, p.changes.modified.GetPageMask(pageIndex)))
 		t.index.visitPage(&t.Store, pageIndex, (*hashtable.Set).DeleteSlot)
 		p.addResidentWeight(-t.Extensions[pageIndex].SumWeights())
@@ -77,7 +80,6 @@ func (t *Table) evictPages() {
 		if prepared := t.migration.tree; prepared != nil {
 			prepared.SwapNodes(pageIndex, nil)
 		}
-		p.removeUnverified(pageIndex)
 		p.absentCount++
 	}
 }

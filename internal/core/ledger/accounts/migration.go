@@ -39,6 +39,7 @@ func (t *Table) prepareMigration(layout protocol.StateLayout, coreCount int) {
 	if layout <= t.tree.Layout || (previous != nil && previous.Layout == layout) {
 		return
 	}
+	t.verifyResidentPages(t.listUnverifiedPages(len(t.Pages))) // Their nodes are of the current layout.
 	if !t.HasBlinds() && t.migration.firstSecret == nil {
 		t.deriveFirstBlinds()
 	}

@@ -65,8 +65,10 @@ type Preload struct {
 	pages   []pagestore.Page
 	batches []*pagestore.Batch
 	isRead  bool
-	// verifiedCount is the number of unverified pages that Install verifies. Read could not: a block can modify them meanwhile.
-	verifiedCount int
+	// hasher is set instead of pages while the table has unverified ones. Read hashes unverified on coreCount cores.
+	hasher     *pageHasher
+	unverified []uint32
+	coreCount  int
 }
 
 // NeedsPreload reports whether the table has unverified pages, or absent ones that BeginPreload has not yet returned, and memory for
@@ -79,8 +81,8 @@ func (t *Table) NeedsPreload() bool {
 
 // BeginPreload returns the read of the next absent pages, in at most batchCount batches.
 func (t *Table) BeginPreload(batchCount int) *Preload {
-	if t.pager.unverifiedCount > 0 {
-		return &Preload{table: t, verifiedCount: (batchCount + 1) * verifiedPagesPerCore}
+	if hasher := t.pager.hasher; hasher != nil {
+		return &Preload{table: t, hasher: hasher, unverified: t.listUnverifiedPages(batchCount * hashedPagesPerCore), coreCount: batchCount}
 	}
 	var pageIndexes []uint32
 	for next := &t.pager.nextPreloadPage; int(*next) < len(t.Pages) && len(pageIndexes) < batchCount*pagestore.MaxBatchPages; *next++ {
@@ -97,6 +99,10 @@ func (t *Table) BeginPreload(batchCount int) *Preload {
 
 // Read is safe while the table is in use. It ignores an error, which the read of a needed page then reports.
 func (p *Preload) Read() {
+	if p.hasher != nil {
+		p.hasher.hashAhead(p.unverified, p.coreCount)
+		return
+	}
 	errs := make([]error, len(p.batches))
 	parallel.RunIndexes(len(errs), len(errs), func(index int) { errs[index] = p.batches[index].Read() })
 	p.isRead = cmp.Or(errs...) == nil
@@ -104,8 +110,10 @@ func (p *Preload) Read() {
 
 // Install follows Read between two blocks. It makes those pages resident that are still absent and unchanged.
 func (p *Preload) Install() {
-	if t := p.table; p.verifiedCount > 0 {
-		t.verifyNextPages(p.verifiedCount)
+	if t := p.table; p.hasher != nil {
+		t.verifyResidentPages(slices.DeleteFunc(p.unverified, func(pageIndex uint32) bool {
+			return !t.pager.unverified.ContainsIndex(pageIndex)
+		}))
 	} else if p.isRead && !t.exceedsResidentLimit() {
 		t.installUnchanged(p.pages)
 	}

@@ -28,10 +28,10 @@ type pager struct {
 	// residentWeight is the sum of the weights of the resident extensions, and peakWeight its highest value so far.
 	residentWeight, peakWeight int
 
-	// unverified holds the pages of ReadAllPages that have not been compared with their roots. None is below nextVerifiedPage.
-	unverified       recordstore.IndexSet
-	unverifiedCount  int
-	nextVerifiedPage uint32
+	// unverified holds the pages of ReadAllPages that have not been compared with their roots.
+	unverified      recordstore.IndexSet
+	unverifiedCount int
+	hasher          *pageHasher // Nil unless there is one.
 
 	absentCount      int
 	maxResidentCount int // Zero means no limit.
@@ -147,9 +147,8 @@ func (t *Table) loadRecords(indexes []uint32) {
 			unverifiedPages = append(unverifiedPages, index/pageLength)
 		}
 	}
-	if slices.Sort(unverifiedPages); len(unverifiedPages) > 0 {
-		t.verifyResidentPages(slices.Compact(unverifiedPages))
-	}
+	slices.Sort(unverifiedPages)
+	t.verifyResidentPages(slices.Compact(unverifiedPages))
 	if len(pageIndexes) == 0 {
 		return
 	}

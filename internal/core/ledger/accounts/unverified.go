@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 
 	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
-	"github.com/nalora/nalora/internal/core/ledger/commitment"
 	"github.com/nalora/nalora/internal/core/ledger/pagestore"
 	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/core/ledger/recordstore"
@@ -15,13 +14,13 @@ import (
 // demand, but hashing them all would delay the first block. So they are resident and indexed, but unverified: like an absent page, each
 // must pass loadRecords before anything depends on it, and a search that misses the index consults the address order.
 
-// verifiedPagesPerCore is the size of one step of a Preload of unverified pages. It takes about a millisecond.
-const verifiedPagesPerCore = 64
+// hashedPagesPerCore is the size of a Preload of unverified pages. It takes about as long as a step of a node that is catching up.
+const hashedPagesPerCore = 8192
 
 // ReadAllPages makes the absent pages of a result of OpenTable resident and unverified, on at most coreCount cores. It does nothing
 // unless they fit, and ignores an error, which the read of a needed page then reports.
 func (t *Table) ReadAllPages(coreCount int) {
-	if !t.NeedsPreload() {
+	if !t.NeedsPreload() || t.migration.tree != nil {
 		return
 	}
 	p, loaded := &t.pager, recordstore.Store{Size: t.Size, Pages: make([]*recordstore.Page, len(t.Pages))}
@@ -52,9 +51,14 @@ func (t *Table) ReadAllPages(coreCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.unverified.GrowSet(len(t.Pages))
+	p.hasher = &pageHasher{shard: t.Shard, layout: t.tree.Layout, pages: make([]unverifiedPage, len(t.Pages))}
 	for pageIndex := range uint32(len(t.Pages)) {
 		if t.Pages[pageIndex] == nil {
 			t.attachPage(pageIndex, loaded.Pages[pageIndex], loaded.Extensions[pageIndex])
+			p.hasher.pages[pageIndex] = unverifiedPage{
+				records: t.Pages[pageIndex], extensions: t.Extensions[pageIndex], nodes: p.nodeAllocator.Allocate(len(t.Pages)),
+				roots: t.tree.GetPageRoots(pageIndex),
+			}
 			p.unverified.InsertIndex(pageIndex)
 			p.unverifiedCount++
 		}
@@ -77,37 +81,26 @@ func (p *pager) hasUnusablePages() bool { return p.absentCount > 0 || p.unverifi
 
 // removeUnverified needs the mutex.
 func (p *pager) removeUnverified(pageIndex uint32) {
-	if p.unverified.ContainsIndex(pageIndex) {
-		p.unverified.RemoveIndex(pageIndex)
-		p.unverifiedCount--
+	p.unverified.RemoveIndex(pageIndex)
+	if p.unverifiedCount--; p.unverifiedCount == 0 {
+		p.hasher = nil
 	}
 }
 
-// verifyResidentPages hashes the unverified pages at pageIndexes, which must ascend strictly. It panics with ErrUnreadableState if one
+// verifyResidentPages verifies the unverified pages at pageIndexes, which must ascend strictly. It panics with ErrUnreadableState if one
 // differs from its roots.
 func (t *Table) verifyResidentPages(pageIndexes []uint32) {
-	p, pages := &t.pager, make([]pagestore.Page, len(pageIndexes))
-	for position, pageIndex := range pageIndexes {
-		pages[position] = pagestore.Page{
-			Index: pageIndex, Records: t.Pages[pageIndex], Extensions: t.Extensions[pageIndex],
-			Nodes: p.nodeAllocator.Allocate(len(t.Pages)),
-		}
+	p := &t.pager
+	if len(pageIndexes) == 0 {
+		return
 	}
-	errs := make([]error, len(pages)/commitment.GroupPageCount+1)
-	parallel.RunRanges(p.readerCount, len(pages), commitment.GroupPageCount, func(begin, end int) {
-		for position := begin; position < end; position++ {
-			pages[position].Roots = t.tree.GetPageRoots(pages[position].Index)
-		}
-		errs[begin/commitment.GroupPageCount] = pagestore.VerifyGroup(t.Shard, t.tree.Layout, pages[begin:end])
-	})
-	for _, err := range errs {
-		checkpointio.AbortOnError(p.stored.Storage, err)
-	}
+	nodes, err := p.hasher.takePages(pageIndexes, p.readerCount)
+	checkpointio.AbortOnError(p.stored.Storage, err)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for position := range pages {
-		t.tree.SwapNodes(pages[position].Index, pages[position].Nodes)
-		p.removeUnverified(pages[position].Index)
+	for position, pageIndex := range pageIndexes {
+		t.tree.SwapNodes(pageIndex, nodes[position])
+		p.removeUnverified(pageIndex)
 	}
 }
 
@@ -131,13 +124,13 @@ func (t *Table) VerifyAccounts(addresses []*protocol.Address) {
 	t.verifyResidentPages(selected.TakeIndexes(indexes[:0]))
 }
 
-// verifyNextPages verifies at most pageCount unverified pages.
-func (t *Table) verifyNextPages(pageCount int) {
-	var pageIndexes []uint32
-	for next := &t.pager.nextVerifiedPage; int(*next) < len(t.Pages) && len(pageIndexes) < pageCount; *next++ {
-		if t.pager.unverified.ContainsIndex(*next) {
-			pageIndexes = append(pageIndexes, *next)
+// listUnverifiedPages returns the first unverified pages, at most maxCount.
+func (t *Table) listUnverifiedPages(maxCount int) (pageIndexes []uint32) {
+	for pageIndex := range t.pager.unverified.ListIndexes() {
+		if len(pageIndexes) == maxCount {
+			break
 		}
+		pageIndexes = append(pageIndexes, pageIndex)
 	}
-	t.verifyResidentPages(pageIndexes)
+	return pageIndexes
 }

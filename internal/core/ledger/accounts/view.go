@@ -60,7 +60,7 @@ func (t *Table) getCommittedTree() (*commitment.Tree, []*undoLog) {
 func (t *Table) NewView() *View {
 	v := &View{table: t, Size: t.countCommitted()}
 	v.Roots = make([]commitment.Roots, recordstore.CountPages(v.Size))
-	v.register()
+	v.register(func(uint32) bool { return false })
 	return v
 }
 
@@ -95,22 +95,19 @@ func (t *Table) NewIncrementView(stored *pagestore.Table, changes *ChangeSet) *V
 		}
 	}
 	v.Roots = make([]commitment.Roots, len(v.Pages))
-	v.register()
-	for position, pageIndex := range v.Pages {
-		if hasSameLinks(pageIndex) {
-			v.Roots[position].Links = protocol.Hash{}
-		}
-	}
+	v.register(hasSameLinks)
 	return v
 }
 
-// register fills Roots, and makes the table save records for v.
-func (v *View) register() {
+// register fills Roots, except the link roots of the pages for which hasSameLinks holds, and makes the table save records for v.
+func (v *View) register(hasSameLinks func(pageIndex uint32) bool) {
 	t := v.table
 	tree, undoLogs := t.getCommittedTree()
 	for position := range v.Roots {
-		tree.PrefetchRoots(v.GetPageIndex(min(position+prefetch.BatchSize, len(v.Roots)-1)))
-		if pageIndex := v.GetPageIndex(position); int(pageIndex) < v.Size/pageLength {
+		tree.PrefetchAccountRoot(v.GetPageIndex(min(position+prefetch.BatchSize, len(v.Roots)-1)))
+		if pageIndex := v.GetPageIndex(position); hasSameLinks(pageIndex) {
+			v.Roots[position].Accounts = tree.GetAccountRoot(pageIndex)
+		} else if int(pageIndex) < v.Size/pageLength {
 			v.Roots[position] = tree.GetPageRoots(pageIndex)
 		}
 	}
@@ -121,7 +118,7 @@ func (v *View) register() {
 			}
 		}
 		for _, replaced := range slices.Backward(undo.roots.Links) {
-			if roots := v.findRoots(replaced.Index); roots != nil {
+			if roots := v.findRoots(replaced.Index); roots != nil && !hasSameLinks(replaced.Index) {
 				roots.Links = replaced.Root
 			}
 		}

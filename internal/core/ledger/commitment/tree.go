@@ -39,10 +39,22 @@ func (t *Tree) GetPageRoots(pageIndex uint32) (roots Roots) {
 	if int(pageIndex) >= t.CountRecords()/pageLength {
 		return roots
 	}
-	if roots.Accounts = t.accounts.ReadNode(merkle.PageLevel, uint64(pageIndex)); t.links != nil {
+	if roots.Accounts = t.GetAccountRoot(pageIndex); t.links != nil {
 		roots.Links = t.links.ReadNode(0, uint64(pageIndex))
 	}
 	return roots
+}
+
+// GetAccountRoot returns Roots.Accounts of the full page at pageIndex.
+func (t *Tree) GetAccountRoot(pageIndex uint32) protocol.Hash {
+	return t.accounts.ReadNode(merkle.PageLevel, uint64(pageIndex))
+}
+
+// PrefetchAccountRoot prefetches the result of GetAccountRoot, if the page is full.
+func (t *Tree) PrefetchAccountRoot(pageIndex uint32) {
+	if int(pageIndex) < t.CountRecords()/pageLength {
+		t.accounts.PrefetchNode(merkle.PageLevel, pageIndex)
+	}
 }
 
 // PrefetchRoots prefetches the result of GetPageRoots.

@@ -1,6 +1,9 @@
 package recordstore
 
-import "math/bits"
+import (
+	"iter"
+	"math/bits"
+)
 
 // IndexSet is a set of record indexes. It has one bit for each.
 type IndexSet []uint64
@@ -27,6 +30,19 @@ func (s IndexSet) ContainsIndex(index uint32) bool {
 // GetPageMask returns the bits of the records in the page at pageIndex.
 func (s IndexSet) GetPageMask(pageIndex uint32) uint32 {
 	return uint32(s[pageIndex/2] >> (pageIndex % 2 * RecordsPerPage))
+}
+
+// ListIndexes yields the indexes in ascending order.
+func (s IndexSet) ListIndexes() iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for position, word := range s {
+			for ; word != 0; word &= word - 1 {
+				if !yield(uint32(64*position + bits.TrailingZeros64(word))) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // TakeIndexes empties the set, and appends its indexes to output in ascending order.
