@@ -65,7 +65,9 @@ func (s *Store) ReadNode(id damage.RecordID) (protocol.Hash, error) {
 }
 
 func (a accumulator) putNode(level uint8, index uint64, node protocol.Hash) {
-	a.owner.GetTable(a.kind).Put(ComputeNodeRow(level, index), node)
+	row := ComputeNodeRow(level, index)
+	a.owner.GetTable(a.kind).Put(row, node)
+	a.owner.historyCache[row%cachedNodeCount].Store(nil) // The row may have held a node of an abandoned branch.
 }
 
 // AppendLeaf extends frontier and stores the nodes that leaf completes.

@@ -78,7 +78,14 @@ func (s *Store) ProveHistory(height, treeSize uint64) (protocol.Proof, error) {
 	if tipHeight := s.GetCommitted().Header.Height; height >= treeSize || treeSize > tipHeight {
 		return nil, fmt.Errorf("%w: header %d in a history of size %d at height %d", damage.ErrUnavailable, height, treeSize, tipHeight)
 	}
-	return s.GetAccumulator(damage.KindHistoryNode).proveLeaves(treeSize, []uint64{height})
+	var err error
+	proof := protocol.ProveLeaves(treeSize, []uint64{height}, func(level uint8, index uint64) (node protocol.Hash) {
+		if err == nil {
+			node, err = s.readHistoryNode(ComputeNodeRow(level, index))
+		}
+		return node
+	})
+	return proof, err
 }
 
 // ReadEpochChange returns the record that closes epoch.

@@ -36,6 +36,7 @@ type Store struct {
 	config             Config
 	epochIndex         *store.Table
 	history, documents *store.Table // The nodes of the accumulators.
+	historyCache       nodeCache
 	view               atomic.Pointer[View]
 	inventory          atomic.Pointer[Inventory]
 }
