@@ -188,6 +188,14 @@ func TestLeaderFaultKillsOneValidator(t *testing.T) {
 	assert.Positive(t, result.Time.Bottlenecks[0].LeaderCount)
 }
 
+func TestLeaderFaultPausesOneValidator(t *testing.T) {
+	t.Parallel()
+	result, _ := runScenario(t, "duration=3s", "network.epoch_duration=1h", "require.same_shard_p99=1m",
+		`fault=[{at="1s", type="pause", shards=[1], leader=true}]`)
+	assert.Contains(t, result.Requirements, report.Requirement{Name: "faults that did not happen", IsMet: true})
+	assert.Empty(t, result.Restarts)
+}
+
 func TestReplacementByStaking(t *testing.T) {
 	t.Parallel()
 	result, _ := runScenario(t, "duration=7s", `fault=[{at="0s", type="replace", shards=[0], validators=[0, 1]}]`)

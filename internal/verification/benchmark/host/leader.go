@@ -43,15 +43,15 @@ func (n *nodeRunner) sampleLeadership(ctx context.Context) {
 	}
 }
 
-// applyLeaderFault kills the node for the duration of fault if it leads just before that.
+// applyLeaderFault applies fault to the node if it leads just before that.
 func (n *nodeRunner) applyLeaderFault(ctx context.Context, fault *benchmark.Fault) {
 	if !fault.Leader || !n.process.IsValidator() || !slices.Contains(fault.Shards, n.process.Shard) ||
 		!n.clock.WaitUntil(ctx, (fault.At.Duration-leaderQueryAdvance).Microseconds()) || !n.fetchStatus(ctx).isLeader() {
 		return
 	}
+	n.leaderFault.Store(fault)
 	for _, offset := range []time.Duration{fault.At.Duration, fault.ComputeEnd()} {
 		if n.clock.WaitUntil(ctx, offset.Microseconds()) {
-			n.isKilledAsLeader.Store(fault.IsActive(offset))
 			n.recordError(n.reconcileState(offset))
 		}
 	}

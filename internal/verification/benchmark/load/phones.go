@@ -7,15 +7,22 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/httpserver"
+	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/internal/testnet/latency"
 	"github.com/nalora/nalora/internal/verification/benchmark"
 	"github.com/nalora/nalora/internal/verification/benchmark/workload"
 	"github.com/nalora/nalora/lightclient"
 	"github.com/nalora/nalora/protocol"
 )
+
+// maxOpenPhones bounds the memory of a process to about 3 GB, so that an overload leaves it able to write its record.
+const maxOpenPhones = 10_000
+
+const slotPollInterval = 500 * time.Millisecond
 
 // keyName identifies the payment key of a keyed workload.Row.
 type keyName struct{ sender, nonce uint32 }
@@ -26,6 +33,7 @@ type phoneGroup struct {
 	link          latency.Dialer
 	fetch         *fetchServer
 	budget        *connectionBudget
+	slots         *connectionBudget     // Of the open phones.
 	tickets       map[int][][]byte      // The samples of each shard.
 	isRepeated    map[keyName]bool      // Several rows have the key, so no phone may generate it.
 	generatedKeys []protocol.PaymentKey // By row; zero until a phone has verified a receipt for a key that it generated.
@@ -38,6 +46,7 @@ func newPhoneGroup(environment Environment, rows []workload.Row, processIndex in
 	group := &phoneGroup{
 		network:       environment.selectGateways(environment.Scenario.ListLoadGateways),
 		budget:        newConnectionBudget(httpserver.ComputeConnectionLimit(math.MaxInt32)),
+		slots:         newConnectionBudget(maxOpenPhones),
 		tickets:       map[int][][]byte{},
 		isRepeated:    map[keyName]bool{},
 		generatedKeys: make([]protocol.PaymentKey, len(rows)),
@@ -67,12 +76,23 @@ func (p *phoneGroup) countOpen(change int64) {
 	p.maxOpenCount = max(p.maxOpenCount, p.openCount)
 }
 
+func (g *Generator) getRoute(row *workload.Row) route {
+	return route{g.Scenario.Network.GetShard(row.Sender), g.Scenario.Network.GetShard(row.Recipient)}
+}
+
 // runPhone sends the row at index through a new client, and closes that client after the last result or when ctx ends.
 func (g *Generator) runPhone(ctx context.Context, index int) {
 	defer g.finishRow(index)
+	row, outcome := &g.share.Rows[index], &g.record.Outcomes[index]
+	path := g.getRoute(row)
+	for !g.phones.slots.tryAcquire(path) { // The wait counts as latency, and as a delay of this process.
+		if !failover.Sleep(ctx, failover.AddJitter(slotPollInterval)) || g.isClosed.Load() {
+			return
+		}
+	}
+	defer g.phones.slots.release(path)
 	g.phones.countOpen(1)
 	defer g.phones.countOpen(-1)
-	row, outcome := &g.share.Rows[index], &g.record.Outcomes[index]
 	g.recordSendLag(index)
 	finished := make(chan struct{})
 	onFinished := func() { close(finished) }
@@ -137,7 +157,7 @@ func (g *Generator) openPhone(index int) (sdk *client.Client, closePhone func(),
 	if err != nil {
 		return nil, nil, err
 	}
-	path := route{g.Scenario.Network.GetShard(row.Sender), g.Scenario.Network.GetShard(row.Recipient)}
+	path := g.getRoute(row)
 	recordLimit := sync.OnceFunc(func() {
 		g.mapsMutex.Lock()
 		defer g.mapsMutex.Unlock()

@@ -15,6 +15,10 @@ const rowCost, batchCost, phoneCost, readCost = 15, 200, 1000, 200
 // connectionCost is the weight of a long-lived connection, which the garbage collector scans. It also keeps a process below 12,000.
 const connectionCost = 250
 
+// waitingPhoneCost is the weight of a phone that waits for a planned stall. It leaves a process 3,500, whose sockets, one per watched
+// gateway, stay within a limit of 20,000 open files.
+const waitingPhoneCost = weightPerProcess / 3500
+
 // The SDK's shortest intervals between two batches of one client to one shard.
 const submissionInterval, creditInterval = 5 * time.Millisecond, 20 * time.Millisecond
 
@@ -108,7 +112,7 @@ func (s *Schedule) takeCensus() *census {
 		c.namedAccounts.Add(row.Recipient)
 		cell, source, destination := s.getCell(row.Sender), network.GetShard(row.Sender), network.GetShard(row.Recipient)
 		if traffic[cell].addRow(&row, source, destination, network.Shards); row.IsPhone {
-			waiting.addPhone(cell/cellsPerShard, source, destination, time.Duration(row.OffsetMicros)*time.Microsecond)
+			waiting.addPhone(cell, source, destination, time.Duration(row.OffsetMicros)*time.Microsecond)
 		}
 	}
 	c.closePeriod(s.scenario, traffic, s.scenario.Duration.Duration-periodBegin)
@@ -117,36 +121,36 @@ func (s *Schedule) takeCensus() *census {
 		readCounts[s.getCell(read.Account)]++
 	}
 	for cell, count := range readCounts {
-		c.weights[cell] += int64(float64(count*readCost) / max(1, s.scenario.Duration.Seconds()))
+		c.weights[cell] += int64(float64(count*readCost)/max(1, s.scenario.Duration.Seconds())) + waiting.counts[cell]*waitingPhoneCost
 	}
 	c.fillPools(waiting)
 	s.census = c
 	return c
 }
 
-// waitingPhones counts the phones that will wait for a planned stall. Its slices are by shard.
+// waitingPhones counts the phones that will wait for a planned stall.
 type waitingPhones struct {
 	stalls      [][]benchmark.Span
-	counts      []int64
-	poolIndexes []int
+	counts      []int64 // By cell.
+	poolIndexes []int   // By shard.
 }
 
 func newWaitingPhones(s *benchmark.Scenario) *waitingPhones {
-	waiting := &waitingPhones{counts: make([]int64, s.Network.Shards), poolIndexes: make([]int, s.Network.Shards)}
+	waiting := &waitingPhones{counts: make([]int64, s.Network.Shards*cellsPerShard), poolIndexes: make([]int, s.Network.Shards)}
 	for shard := range s.Network.Shards {
 		waiting.stalls = append(waiting.stalls, s.ListPlannedStalls(shard))
 	}
 	return waiting
 }
 
-// addPhone counts a phone that the cells of ownerShard run, which for a forward is not its source.
-func (w *waitingPhones) addPhone(ownerShard, source, destination int, offset time.Duration) {
+// addPhone counts a phone of cell, which for a forward can be of another shard than source.
+func (w *waitingPhones) addPhone(cell, source, destination int, offset time.Duration) {
 	isActive := func(stall benchmark.Span) bool { return stall.Begin <= offset && offset < stall.End }
 	isSourceStalled := slices.ContainsFunc(w.stalls[source], isActive)
 	if isSourceStalled || slices.ContainsFunc(w.stalls[destination], isActive) {
-		w.counts[ownerShard]++
+		w.counts[cell]++
 	}
-	if isSourceStalled && source == ownerShard {
+	if isSourceStalled && source == cell/cellsPerShard {
 		w.poolIndexes[source] = 1
 	}
 }
@@ -154,7 +158,7 @@ func (w *waitingPhones) addPhone(ownerShard, source, destination int, offset tim
 func (c *census) fillPools(waiting *waitingPhones) {
 	for shard, poolIndex := range waiting.poolIndexes {
 		current := &c.pools[poolIndex]
-		current.shards, current.waitingCount = append(current.shards, shard), current.waitingCount+waiting.counts[shard]
+		current.shards = append(current.shards, shard)
 		for _, weight := range c.weights[shard*cellsPerShard:][:cellsPerShard] {
 			current.weight += weight
 		}

@@ -11,8 +11,6 @@ const (
 	cellsPerShard          = firmCells + walletCells
 	// weightPerProcess is the CPU time per second that one process gets, in microseconds.
 	weightPerProcess = 3_000_000
-	// waitingPhonesPerProcess keeps their sockets, one per watched gateway, within a limit of 20,000 open files.
-	waitingPhonesPerProcess = 3500
 )
 
 // Share is the part of a Schedule that one load process executes.
@@ -34,8 +32,8 @@ type Partition struct {
 
 // pool is a set of shards whose accounts share no load process with the other shards' accounts.
 type pool struct {
-	shards               []int
-	weight, waitingCount int64
+	shards []int
+	weight int64
 }
 
 func (s *Schedule) getCell(account uint32) int {
@@ -52,18 +50,13 @@ func (s *Schedule) getCell(account uint32) int {
 	return firstCell + firmCells + position%walletCells
 }
 
-// computeDemand returns the number of load processes that the pool needs.
-func (p *pool) computeDemand() float64 {
-	return max(float64(p.weight)/weightPerProcess, float64(p.waitingCount)/waitingPhonesPerProcess)
-}
-
 // CountLoadProcesses returns load.processes, or else the number that the rate and the waiting phones need.
 func (s *Schedule) CountLoadProcesses() (count int) {
 	if s.scenario.Load.Processes > 0 {
 		return s.scenario.Load.Processes
 	}
 	for _, current := range s.takeCensus().pools {
-		count += int(math.Ceil(current.computeDemand()))
+		count += int(math.Ceil(float64(current.weight) / weightPerProcess))
 	}
 	return max(1, count)
 }
@@ -79,8 +72,7 @@ func (s *Schedule) NewPartition(processCount int) *Partition {
 		partition.assignCells(c, slices.Concat(running.shards, stalled.shards), running.weight+stalled.weight, 0, processCount)
 		return partition
 	}
-	runningDemand := running.computeDemand()
-	runningShare := runningDemand / (runningDemand + stalled.computeDemand())
+	runningShare := float64(running.weight) / float64(running.weight+stalled.weight)
 	runningCount := min(int(math.Ceil(runningShare*float64(processCount))), processCount-1)
 	partition.assignCells(c, running.shards, running.weight, 0, runningCount)
 	partition.assignCells(c, stalled.shards, stalled.weight, runningCount, processCount-runningCount)

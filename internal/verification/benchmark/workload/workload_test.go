@@ -232,7 +232,7 @@ func TestPhonesOfAStalledShardGetProcessesOfTheirOwn(t *testing.T) {
 		}
 	}
 	assert.Greater(t, processCount, 4)
-	assert.Less(t, slices.Max(waitingCounts), 6000)
+	assert.Less(t, slices.Max(waitingCounts), 3600)
 	_, unstalled := newSchedule(t, "load.phone_share=0.9", "load.rate=8000")
 	assert.Equal(t, 3, unstalled.CountLoadProcesses())
 }
