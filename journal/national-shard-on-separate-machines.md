@@ -41,3 +41,32 @@ Two validators were not ready at the start of each run with 12.5 million account
 ## The second series
 
 Question, written before the run: do announced credits, the load allowance and the cheaper data path lower the peak's latency and raise the saturated rate of one-core validators, against 1bb6b7f on the same machines?
+
+Second question, for the busiest shard beside 15 light ones: with balance reads by datagram, fewer handshakes under overload and a faster restart, does the national mix hold, and does it while every node restarts in turn?
+
+**One core, noisy Zen 4,** 81dafce2 against 1bb6b7f, one run of 14 s each. One light shard's machine lost 54% of its time, and should have been replaced: its stalls violate `LIVENESS` in four of the five runs.
+
+| | 81dafce2 | 1bb6b7f |
+| --- | --- | --- |
+| Peak, p50 within and across shards | 120; 368 | 145; 360 |
+| Settled of 131,000/s | 79,274 | 85,512 |
+| A validator's machine then, %: computing / outside / stolen / idle | 45 / 17 / 8 / 25 | 50 / 18 / 7 / 22 |
+
+The cheaper data path did not raise the rate. The run of 1bb6b7f ended with credits still due, so seven final balances lacked one, which the check counts against `EXACTLY-ONCE`.
+
+**The national shard beside 15 light ones,** 2526e2cf on noisy Zen 4, with 117,000 transfers/s from or to it.
+
+| | The clients' mix | Half of the phones | No phones, and every node restarts, 3 s apart |
+| --- | --- | --- | --- |
+| Settled per second | 52,381 | 76,828 | 112,680, and all in the end |
+| Same-shard p50 / p99 | Collapsed | 4,282 / not drained | 2,040 / 9,124 |
+| A gateway's machine, %: computing / outside / stolen / idle | 48 / 15 / 7 / 23 | 50 / 15 / 8 / 22 | 23 / 9 / 12 / 49 |
+| A validator's | 15 / 4 / 11 / 65 | 20 / 5 / 13 / 59 | 23 / 6 / 14 / 47 |
+
+1. **The gateways' event loops are the limit,** although their machines have idle time. A loop needs half a core to replay blocks, admit transfers and prove accounts, and its parallel steps wait behind handshakes and the collector.
+   The gateways trailed their shard by 0.5 to 1.5 s, so their windows shrank and clients hedged.
+2. A restarted validator opens its chain in 1.2 to 4.3 s, and votes after 3 to 17 s, or later on a machine that loses half of its time. Up to five were thus out at once. The longest gap was 1.6 s, and 20% of the transfers took over 5 s.
+
+## The third series
+
+Question, written before the run: do the four cases of [slow members](slow-members.md) hold when each validator has its own core and disk? The cluster has two shards of 25 one-core validators, six gateways and two load machines.
