@@ -6,8 +6,15 @@ import (
 	"slices"
 )
 
-// commutativeOpcodes may exchange their two inputs.
-var commutativeOpcodes = []string{"VPADDQ", "VPANDQ", "VPORQ", "VPXORQ", "VPMULUDQ"}
+// commutativeOpcodes may exchange their last two inputs.
+var commutativeOpcodes = []string{"VPADDQ", "VPANDQ", "VPORQ", "VPXORQ", "VPMULUDQ", "VADDPD", "VMULPD", "VFMADD231PD", "VFMSUB231PD"}
+
+// blendOpcode is the only one with three inputs whose output does not overwrite the first.
+const blendOpcode = "VBLENDVPD"
+
+// reuseDistance is the number of instructions within which a second use makes a load cheaper than two memory operands. Zen 3 loads
+// two vectors per cycle, and executes four operations.
+const reuseDistance = 2
 
 // allocator assigns registers in one pass. When none is free it evicts the value whose next use is furthest away.
 type allocator struct {
@@ -84,18 +91,20 @@ func (a *allocator) emitLine(opcode string, operands ...any) {
 }
 
 func (a *allocator) isMemoryOperand(input *value) bool {
-	return a.usesMemoryOperands && !input.isBroadcast && !slices.Contains(a.registers, input)
+	uses := a.uses[input]
+	isReusedSoon := len(uses) > 1 && uses[1]-uses[0] <= reuseDistance
+	return a.usesMemoryOperands && !input.isBroadcast && !isReusedSoon && !slices.Contains(a.registers, input)
 }
 
 // loadInputs returns the registers of the inputs of next, except for a last input that it reads from memoryOperand.
 func (a *allocator) loadInputs(next *instruction) (registers []int, memoryOperand string) {
 	inputs := next.listInputs()
-	if len(inputs) == 2 && inputs[0] != inputs[1] {
-		if slices.Contains(commutativeOpcodes, next.opcode) && !a.isMemoryOperand(inputs[1]) && a.isMemoryOperand(inputs[0]) {
-			slices.Reverse(inputs)
+	if last := len(inputs) - 1; last > 0 && !slices.Contains(inputs[:last], inputs[last]) && next.opcode != blendOpcode {
+		if slices.Contains(commutativeOpcodes, next.opcode) && !a.isMemoryOperand(inputs[last]) && a.isMemoryOperand(inputs[last-1]) {
+			slices.Reverse(inputs[last-1:])
 		}
-		if a.isMemoryOperand(inputs[1]) {
-			inputs, memoryOperand = inputs[:1], inputs[1].home
+		if a.isMemoryOperand(inputs[last]) {
+			inputs, memoryOperand = inputs[:last], inputs[last].home
 		}
 	}
 	for _, input := range inputs {
@@ -109,14 +118,16 @@ func (a *allocator) loadInputs(next *instruction) (registers []int, memoryOperan
 
 func (a *allocator) emitInstruction(next *instruction) {
 	a.current = next
+	isTied := len(next.listInputs()) == len(next.operands) && next.opcode != blendOpcode
+	// A load can be the copy that the output overwrites.
+	isReloadable := isTied && a.isMemoryOperand(next.operands[0]) && !slices.Contains(next.operands[1:], next.operands[0])
 	inputs, memoryOperand := a.loadInputs(next)
 	if next.output == nil {
 		a.emitLine(next.opcode, inputs[0], next.address)
 		return
 	}
 	var output int
-	isTied := len(inputs) == len(next.operands)
-	if len(inputs) > 0 && len(a.uses[a.registers[inputs[0]]]) == 0 {
+	if len(inputs) > 0 && (len(a.uses[a.registers[inputs[0]]]) == 0 || isReloadable) {
 		output = inputs[0]
 	} else if output = a.freeRegister(inputs, !isTied); isTied {
 		a.emitLine("VMOVDQA64", inputs[0], output)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"math/big"
 	"os"
 	"testing"
 
@@ -21,4 +22,17 @@ func TestLimbOverflowIsRefused(t *testing.T) {
 		require.Panics(t, func() { k.multiplyAdd(nil, k.add(a[0], a[1]), a[0], false) }, "an uncarried sum can exceed 52 bits")
 		require.Panics(t, func() { k.concatElements(k.multiplyElements(a, a)) }, "an uncarried product must not be stored")
 	}
+}
+
+func TestInexactFloatingPointLimbsAreRefused(t *testing.T) {
+	k := avx2{newKernel("test", &avx2Target, new([]uint64))}
+	a := element(k.loadVectors(k.declarePointer("source"), limbCount, maxBalancedLimb))
+	twice := mapLimbs(func(index int) *value { return k.addFloats(a[index], a[index]) })
+	require.Panics(t, func() { k.multiplyBalanced(twice, a) }, "an uncarried sum must not be a factor")
+	require.Panics(t, func() { k.addFloats(k.multiplyColumns(a, a)[limbCount-1], twice[0]) }, "the middle column has no room")
+	chain := &productChain{high: k.loadFloat(chainOffset), sum: new(big.Int)}
+	for index := range maxChainLength {
+		k.extendChain(chain, a[index], a[index])
+	}
+	require.Panics(t, func() { k.extendChain(chain, a[0], a[1]) }, "a longer chain could fall below 2^103")
 }
