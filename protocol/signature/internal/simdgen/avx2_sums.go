@@ -81,7 +81,7 @@ func (k avx2) multiplyColumns(a, b element) (columns []*value) {
 	columns = make([]*value, 2*limbCount)
 	offset := k.loadFloat(chainOffset)
 	var carries []*value
-	for position := range len(columns) {
+	for position := range columns {
 		var indexes []int
 		for index := max(0, position-limbCount+1); index <= min(position, limbCount-1); index++ {
 			indexes = append(indexes, index)
