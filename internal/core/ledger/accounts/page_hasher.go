@@ -6,6 +6,7 @@ import (
 
 	"github.com/nalora/nalora/internal/core/ledger/commitment"
 	"github.com/nalora/nalora/internal/core/ledger/merkle"
+	"github.com/nalora/nalora/internal/core/ledger/paged"
 	"github.com/nalora/nalora/internal/core/ledger/pagestore"
 	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/core/ledger/recordstore"
@@ -21,34 +22,41 @@ type pageHasher struct {
 	// that a block is waiting for.
 	mutex sync.RWMutex
 	pages []unverifiedPage // By index. Zero once the table has taken or dropped it.
+	// Nodes are allocated in the order of the hashing, so that the first blocks do not touch the memory of all of them.
+	allocatorMutex sync.Mutex
+	nodeAllocator  paged.Allocator[merkle.Page]
 }
 
 type unverifiedPage struct {
 	records    *recordstore.Page
 	extensions *recordstore.ExtensionPage
-	nodes      *merkle.Page
+	nodes      *merkle.Page // Nil until the page has matched roots.
 	roots      commitment.Roots
-	isHashed   bool // It matches roots, and nodes is filled.
 }
 
 // hashGroup hashes those of at most commitment.GroupPageCount pages that need it.
 func (h *pageHasher) hashGroup(pageIndexes []uint32) error {
 	group := make([]pagestore.Page, 0, commitment.GroupPageCount)
+	h.allocatorMutex.Lock()
 	for _, pageIndex := range pageIndexes {
-		if page := &h.pages[pageIndex]; page.records != nil && !page.isHashed {
+		if page := &h.pages[pageIndex]; page.records != nil && page.nodes == nil {
 			group = append(group, pagestore.Page{
-				Index: pageIndex, Roots: page.roots, Records: page.records, Nodes: page.nodes, Extensions: page.extensions,
+				Index: pageIndex, Roots: page.roots, Records: page.records, Extensions: page.extensions,
+				Nodes: h.nodeAllocator.Allocate(len(h.pages)),
 			})
 		}
 	}
+	h.allocatorMutex.Unlock()
 	if len(group) == 0 {
 		return nil
 	}
-	err := pagestore.VerifyGroup(h.shard, h.layout, group)
-	for position := range group {
-		h.pages[group[position].Index].isHashed = err == nil
+	if err := pagestore.VerifyGroup(h.shard, h.layout, group); err != nil {
+		return err
 	}
-	return err
+	for position := range group {
+		h.pages[group[position].Index].nodes = group[position].Nodes
+	}
+	return nil
 }
 
 // hashAhead spares takePages the hashing of the pages at pageIndexes, on at most coreCount cores. It leaves an error to takePages.
@@ -67,7 +75,7 @@ func (h *pageHasher) takePages(pageIndexes []uint32, coreCount int) ([]*merkle.P
 	defer h.mutex.Unlock()
 	var unhashed []uint32
 	for _, pageIndex := range pageIndexes {
-		if !h.pages[pageIndex].isHashed {
+		if h.pages[pageIndex].nodes == nil {
 			unhashed = append(unhashed, pageIndex)
 		}
 	}

@@ -1,6 +1,8 @@
 package accounts
 
 import (
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/nalora/nalora/internal/core/ledger/checkpointio"
@@ -23,21 +25,21 @@ func (t *Table) ReadAllPages(coreCount int) {
 	if !t.NeedsPreload() || t.migration.tree != nil {
 		return
 	}
-	p, loaded := &t.pager, recordstore.Store{Size: t.Size, Pages: make([]*recordstore.Page, len(t.Pages))}
+	p, loaded := &t.pager, recordstore.Store{Size: t.Size, Pages: slices.Clone(t.Pages)}
 	loaded.Extensions = make([]*recordstore.ExtensionPage, len(t.Pages))
-	for pageIndex, records := range t.Pages {
-		if loaded.Pages[pageIndex] = records; records == nil {
-			loaded.Pages[pageIndex] = p.recordAllocator.Allocate(len(t.Pages))
-		}
-	}
+	// The tasks allocate, because the growth of the heap starts many collections, for which one goroutine would wait.
+	var allocatorMutex sync.Mutex
 	var hasFailed atomic.Bool
 	index := buildAccountIndex(&loaded, coreCount, func(begin, end int) {
 		pages := make([]pagestore.Page, 0, pagestore.MaxBatchPages)
+		allocatorMutex.Lock()
 		for pageIndex := begin / pageLength; pageIndex < recordstore.CountPages(end); pageIndex++ {
 			if t.Pages[pageIndex] == nil {
+				loaded.Pages[pageIndex] = p.recordAllocator.Allocate(len(t.Pages))
 				pages = append(pages, pagestore.Page{Index: uint32(pageIndex), Records: loaded.Pages[pageIndex]})
 			}
 		}
+		allocatorMutex.Unlock()
 		if t.newBatch(pages).ReadUnverified() != nil {
 			hasFailed.Store(true)
 		}
@@ -56,8 +58,7 @@ func (t *Table) ReadAllPages(coreCount int) {
 		if t.Pages[pageIndex] == nil {
 			t.attachPage(pageIndex, loaded.Pages[pageIndex], loaded.Extensions[pageIndex])
 			p.hasher.pages[pageIndex] = unverifiedPage{
-				records: t.Pages[pageIndex], extensions: t.Extensions[pageIndex], nodes: p.nodeAllocator.Allocate(len(t.Pages)),
-				roots: t.tree.GetPageRoots(pageIndex),
+				records: t.Pages[pageIndex], extensions: t.Extensions[pageIndex], roots: t.tree.GetPageRoots(pageIndex),
 			}
 			p.unverified.InsertIndex(pageIndex)
 			p.unverifiedCount++
