@@ -15,8 +15,10 @@ const (
 )
 
 // An extended headroom is extendedHeadroomFactor times the scannable heap, from maxBaseHeadroomBytes to maxExtendedHeadroomBytes.
+// Beside millions of accounts it can reach 1/liveBytesPerHeadroom of the heap, up to largeHeapHeadroomFactor times the scannable part.
 const (
 	extendedHeadroomFactor   = 4
+	largeHeapHeadroomFactor  = 16
 	maxExtendedHeadroomBytes = 384 << 20
 )
 
@@ -27,7 +29,9 @@ func ExtendHeapHeadroom() { isHeadroomExtended.Store(true) }
 
 // computeExtendedGCPercent returns the GOGC of an extended headroom, scaled by configuredPercent.
 func computeExtendedGCPercent(liveBytes, scannableBytes uint64, configuredPercent int) int {
-	return int(uint64(configuredPercent) * min(extendedHeadroomFactor*scannableBytes, maxExtendedHeadroomBytes) / max(1, liveBytes))
+	headroomBytes := max(min(extendedHeadroomFactor*scannableBytes, maxExtendedHeadroomBytes),
+		min(largeHeapHeadroomFactor*scannableBytes, liveBytes/liveBytesPerHeadroom))
+	return int(uint64(configuredPercent) * headroomBytes / max(1, liveBytes))
 }
 
 // computeGCPercent returns a GOGC of at most maxPercent under which only the scannable part of a large heap

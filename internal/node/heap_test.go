@@ -26,6 +26,8 @@ func TestExtendedHeadroomFollowsTheScannableHeapUpToItsLimit(t *testing.T) {
 	require.Equal(t, 40, computeExtendedGCPercent(100<<20, 10<<20, 100))
 	require.Equal(t, 300, computeExtendedGCPercent(128<<20, 96<<20, 100))
 	require.Equal(t, 37, computeExtendedGCPercent(1<<30, 1<<30, 100))
+	require.Equal(t, 25, computeExtendedGCPercent(4<<30, 128<<20, 100))
+	require.Equal(t, 6, computeExtendedGCPercent(4<<30, 16<<20, 100))
 	require.Equal(t, 30, computeExtendedGCPercent(128<<20, 96<<20, 10))
 }
 
