@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/nalora/nalora/client"
@@ -23,33 +24,36 @@ type route struct{ source, destination int }
 
 // connectionBudget shares the process's file descriptors between the phones' routes, so that those which wait for one shard
 // cannot take all. It queues nothing: a dial beyond the budget fails as it would in the kernel.
+// It has no mutex, whose every handover would wait for the run queue of a busy process.
 type connectionBudget struct {
-	mutex      sync.Mutex
-	freeCount  int
-	openCounts map[route]int
+	freeCount  atomic.Int64
+	openCounts sync.Map // An *atomic.Int64 by route.
 }
 
 func newConnectionBudget(limit int) *connectionBudget {
-	return &connectionBudget{freeCount: limit, openCounts: map[route]int{}}
+	budget := &connectionBudget{}
+	budget.freeCount.Store(int64(limit))
+	return budget
+}
+
+// addOpen returns the new counts of path and of the free connections.
+func (b *connectionBudget) addOpen(path route, change int64) (openCount, freeCount int64) {
+	counter, isKnown := b.openCounts.Load(path)
+	if !isKnown {
+		counter, _ = b.openCounts.LoadOrStore(path, new(atomic.Int64))
+	}
+	return counter.(*atomic.Int64).Add(change), b.freeCount.Add(-change)
 }
 
 func (b *connectionBudget) tryAcquire(path route) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.openCounts[path] >= maxRouteToFreeRatio*b.freeCount {
+	if openCount, freeCount := b.addOpen(path, 1); openCount-1 >= maxRouteToFreeRatio*(freeCount+1) {
+		b.release(path)
 		return false
 	}
-	b.openCounts[path]++
-	b.freeCount--
 	return true
 }
 
-func (b *connectionBudget) release(path route) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.openCounts[path]--
-	b.freeCount++
-}
+func (b *connectionBudget) release(path route) { b.addOpen(path, -1) }
 
 // wrapDialer charges the connections of dial to path. It calls onLimit for each dial that fails for a limit of this process or host.
 func (b *connectionBudget) wrapDialer(dial dialFunc, path route, onLimit func()) dialFunc {

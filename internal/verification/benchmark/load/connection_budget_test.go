@@ -27,7 +27,7 @@ func TestWaitingPhonesLeaveConnectionsForOtherRoutes(t *testing.T) {
 	}
 	_, err := dial(route{3, 0})
 	require.ErrorIs(t, err, syscall.EMFILE)
-	freeCount := budget.freeCount
+	freeCount := int(budget.freeCount.Load())
 	for range 2 {
 		var connections []net.Conn
 		for range 200 {
@@ -40,5 +40,5 @@ func TestWaitingPhonesLeaveConnectionsForOtherRoutes(t *testing.T) {
 			require.NoError(t, connection.Close())
 		}
 	}
-	assert.Equal(t, []int{1, freeCount}, []int{limitCount, budget.freeCount})
+	assert.Equal(t, []int{1, freeCount}, []int{limitCount, int(budget.freeCount.Load())})
 }

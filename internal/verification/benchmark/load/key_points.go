@@ -75,15 +75,8 @@ func (g *Generator) recordKeyUse(index int, result *client.Result) {
 	g.record.KeyUses[index].Number = int64(number)
 	g.keyHistories[row.Sender].addKey(row, number)
 	if result.ID == result.Receipt.TransactionID {
-		g.recordID(index, result.ID)
+		g.signed.IDs[index] = result.ID
 	}
-}
-
-// recordID makes id the transaction ID of the keyed row at index.
-func (g *Generator) recordID(index int, id protocol.Hash) {
-	g.mapsMutex.Lock()
-	defer g.mapsMutex.Unlock()
-	g.signed.IDs[index] = id
 }
 
 // buildTransaction returns the prepared signing of the row at index, unless the sender's receipts do not yet confirm its

@@ -7,6 +7,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nalora/nalora/client"
@@ -38,8 +39,7 @@ type phoneGroup struct {
 	isRepeated    map[keyName]bool      // Several rows have the key, so no phone may generate it.
 	generatedKeys []protocol.PaymentKey // By row; zero until a phone has verified a receipt for a key that it generated.
 
-	countMutex              sync.Mutex
-	openCount, maxOpenCount int64
+	openCount, maxOpenCount atomic.Int64
 }
 
 func newPhoneGroup(environment Environment, rows []workload.Row, processIndex int) *phoneGroup {
@@ -70,10 +70,9 @@ func newPhoneGroup(environment Environment, rows []workload.Row, processIndex in
 }
 
 func (p *phoneGroup) countOpen(change int64) {
-	p.countMutex.Lock()
-	defer p.countMutex.Unlock()
-	p.openCount += change
-	p.maxOpenCount = max(p.maxOpenCount, p.openCount)
+	if count := p.openCount.Add(change); count > p.maxOpenCount.Load() {
+		p.maxOpenCount.Store(count) // A concurrent call can lower it by a few.
+	}
 }
 
 func (g *Generator) getRoute(row *workload.Row) route {
@@ -191,7 +190,7 @@ func (g *Generator) payRow(ctx context.Context, sdk *client.Client, index int, o
 	account := sdk.OpenAccount(client.AccountConfig{Address: prepared.Sender, Signer: client.NewKeySigner(key)})
 	payment := client.Payment{Recipient: prepared.Recipient, Amount: prepared.Amount, Reference: prepared.Payload}
 	onResult := func(result client.Result) {
-		g.recordID(index, result.ID)
+		g.signed.IDs[index] = result.ID
 		if result.Receipt != nil {
 			g.phones.generatedKeys[index] = result.Receipt.PaymentKey
 		}
