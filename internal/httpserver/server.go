@@ -89,6 +89,10 @@ func OutlastHalfClose(request *http.Request, timeout time.Duration, cause error)
 func trackRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		body := &trackedBody{ReadCloser: request.Body, connection: GetConnection(request.Context())}
+		if handlerCount := &body.connection.listener.handlerCount; request.ProtoMajor == 2 {
+			handlerCount.Add(1)
+			defer handlerCount.Add(-1)
+		}
 		refuseManyFields(writer, request)
 		body.connection.isBetweenRequests.Store(false)
 		body.connection.resetPendingInput(true)

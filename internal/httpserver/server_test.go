@@ -37,6 +37,7 @@ func startServer(t *testing.T, maxConnections int, configure func(*http.Server))
 	}))
 	configure(server)
 	listener := NewListener(inner, maxConnections)
+	listener.ClaimableBytes = floodStreamCount * streamBytes
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { _ = server.Close() })
 	return &testServer{t: t, listener: listener}

@@ -120,11 +120,27 @@ func (m *streamMeter) addClaims(count int) {
 
 // Read delays its bytes until they are charged. The client's later frames then wait in the kernel.
 func (m *streamMeter) Read(buffer []byte) (int, error) {
+	m.waitForEndedHandlers()
 	count, err := m.Conn.Read(buffer)
 	if !m.chargeInput(buffer[:count]) && !m.waitForCapacity() {
 		return 0, errors.Join(net.ErrClosed, m.connection.Close())
 	}
 	return count, err
+}
+
+// waitForEndedHandlers pauses while more handlers run than all charges can cover. The charge of a reset or revoked stream ends before
+// its handler does, so a server that lacks CPU time could otherwise start handlers faster than they return.
+func (m *streamMeter) waitForEndedHandlers() {
+	l := m.connection.listener
+	limit := l.computeHandlerLimit()
+	for l.handlerCount.Load() > limit && m.connection.ctx.Err() == nil {
+		time.Sleep(fullPollInterval)
+	}
+}
+
+// computeHandlerLimit exceeds what clients can keep running. A connection's first stream is free, and its second costs half.
+func (l *Listener) computeHandlerLimit() int64 {
+	return max(l.ClaimableBytes/streamBytes, l.pool.GetCapacity()) + 2*l.streamPool.GetCapacity()/streamBytes
 }
 
 // waitForCapacity closes another connection of the same source only after the timeout, because honest bursts drain by themselves.

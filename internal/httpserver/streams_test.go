@@ -215,6 +215,27 @@ func TestClaimedStreamsCanExceedThePool(t *testing.T) {
 	require.Eventually(t, func() bool { return server.listener.streamPool.GetUsage() == 0 }, ReadTimeout/2, time.Millisecond)
 }
 
+func TestHandlersThatOutlastTheirStreamsStopNewOnes(t *testing.T) {
+	const groupSize = 100
+	mayReturn := make(chan struct{})
+	server := startHTTP2Server(t, func(http.ResponseWriter, *http.Request) { <-mayReturn })
+	defer close(mayReturn)
+	connection := server.sendFrom(1, encodeStreams(t, "", 0, 0))
+	framer, count, limit := http2.NewFramer(connection, nil), &server.listener.handlerCount, server.listener.computeHandlerLimit()
+	for first := int64(0); first < limit+3*groupSize; first += groupSize {
+		for index := range int64(groupSize) {
+			require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{
+				StreamID: uint32(2*(first+index) + 1), BlockFragment: []byte(validFields), EndHeaders: true, EndStream: true,
+			}))
+		}
+		require.Eventually(t, func() bool { return count.Load() >= min(first+groupSize, limit) }, ReadTimeout/2, time.Millisecond)
+		for index := range int64(groupSize) {
+			require.NoError(t, framer.WriteRSTStream(uint32(2*(first+index)+1), http2.ErrCodeCancel))
+		}
+	}
+	require.Never(t, func() bool { return count.Load() > limit+groupSize }, 20*fullPollInterval, fullPollInterval)
+}
+
 func TestConnectionWaitsBeforeItClosesAnotherOfItsSource(t *testing.T) {
 	const fullStreamCount = (minStreamPoolBytes + freeStreamBytes) / streamBytes
 	server := startHTTP2Server(t, func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })

@@ -56,6 +56,9 @@ func NewPool(capacity int64, idleUnit time.Duration) *Pool {
 	}
 }
 
+// GetCapacity returns the argument of NewPool.
+func (p *Pool) GetCapacity() int64 { return p.capacity }
+
 // GetUsage returns the total size of the leases.
 func (p *Pool) GetUsage() int64 {
 	p.mutex.Lock()
