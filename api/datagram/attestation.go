@@ -58,9 +58,12 @@ func FormatQuery(query *Query) []byte {
 	return codec.Append(append(make([]byte, 0, PacketBytes), typeQuery), query)[:PacketBytes]
 }
 
+// HasQueryType tells a query from a request without parsing it.
+func HasQueryType(packet []byte) bool { return len(packet) == PacketBytes && packet[0] == typeQuery }
+
 // ParseQuery reports false unless packet is a query.
 func ParseQuery(packet []byte) (_ Query, isQuery bool) {
-	if len(packet) != PacketBytes || packet[0] != typeQuery {
+	if !HasQueryType(packet) {
 		return Query{}, false
 	}
 	var query Query

@@ -9,10 +9,12 @@ import (
 )
 
 const (
-	// maxQueuedQueries is the work of about 50 ms. Further queries are dropped, and their clients use HTTPS.
+	// maxQueuedQueries is the work of about 200 ms. Further queries are dropped, and their clients use HTTPS.
 	maxQueuedQueries = 2048
 	// maxSignedQueries share one signature.
 	maxSignedQueries = 64
+	// queryPauseFactor times the duration of a group separates it from the next.
+	queryPauseFactor = 3
 )
 
 // receivedQuery is a datagram.Query from an address that is not validated.
@@ -21,19 +23,27 @@ type receivedQuery struct {
 	from path
 }
 
-func (s *Server) enqueueQuery(now time.Time, query *datagram.Query, from path) {
-	if s.config.GetCertificate == nil {
-		s.rejectPacket(now, &query.ID, from)
+func (s *Server) enqueueQuery(now time.Time, packet []byte, from path) {
+	if len(s.queries) == maxQueuedQueries { // A flood is not parsed.
+		s.droppedCount.Inc()
 		return
 	}
-	select {
-	case s.queries <- receivedQuery{*query, from}:
+	query, isQuery := datagram.ParseQuery(packet)
+	switch {
+	case !isQuery:
+		s.invalidCount.Inc()
+	case s.config.GetCertificate == nil:
+		s.rejectPacket(now, &query.ID, from)
 	default:
-		s.droppedCount.Inc()
+		select {
+		case s.queries <- receivedQuery{query, from}:
+		default:
+			s.droppedCount.Inc()
+		}
 	}
 }
 
-// runAttester responds to queries. Anyone can send them from any address, so it pauses for as long as it has worked.
+// runAttester responds to queries. Anyone can send them from any address, so it leaves most of the time to other work.
 func (s *Server) runAttester(index int) {
 	awaitTurn := func() { s.config.Limiter.WaitForIdleProcessor(s.ctx, len(s.readers)+index) }
 	for {
@@ -43,7 +53,7 @@ func (s *Server) runAttester(index int) {
 		}
 		startedAt := time.Now()
 		s.attestQueries(group)
-		failover.Sleep(s.ctx, time.Since(startedAt))
+		failover.Sleep(s.ctx, queryPauseFactor*time.Since(startedAt))
 	}
 }
 

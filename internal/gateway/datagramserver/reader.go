@@ -147,8 +147,8 @@ func (r *reader) startRequests(hasUnread bool) (handledCount int) {
 // handlePacket adds packet to the backlog if it is an authentic request, and no replay. It overwrites packet.
 func (r *reader) handlePacket(now time.Time, packet []byte, from path) {
 	s := r.server
-	if query, isQuery := datagram.ParseQuery(packet); isQuery {
-		s.enqueueQuery(now, &query, from)
+	if datagram.HasQueryType(packet) {
+		s.enqueueQuery(now, packet, from)
 		return
 	}
 	sealed, err := datagram.ParseRequest(packet)
