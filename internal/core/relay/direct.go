@@ -29,3 +29,13 @@ func (p *directPacer) computeInterval(now time.Time, committed *ledger.Version, 
 	}
 	return p.finalizationTime / 2 * time.Duration(channelCount) / directSlicesPerBlock
 }
+
+// countAdvancingChannels returns the number of light channels with recent entries. Only a leader tracks that.
+func (r *Relay) countAdvancingChannels(now time.Time) (count int) {
+	for _, channel := range r.inbound {
+		if channel != nil && now.Sub(channel.advancedAt) < renewalInterval && !channel.isHeavy(now) {
+			count++
+		}
+	}
+	return count
+}

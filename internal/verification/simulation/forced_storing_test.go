@@ -27,8 +27,13 @@ func TestLeaderThatMakesMembersStoreCannotCensor(t *testing.T) {
 		h.startProcess()
 	}
 	w.RunFor(3500 * time.Millisecond)
-	leader, _ := s.findLeader()
-	require.True(t, leader.isByzantine())
+	require.True(t, w.RunUntil(5*time.Second, func() bool {
+		leader, _ := s.findLeader()
+		if !leader.isByzantine() {
+			s.removeLeader() // The start decides who leads first.
+		}
+		return leader.isByzantine()
+	}))
 	s.repeatAtRandom(30*time.Millisecond, func() { s.submitBatch(s.drawTransaction()) })
 	w.RunFor(6 * time.Second)
 	require.Nil(t, w.violation)
