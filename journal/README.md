@@ -86,6 +86,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Reading idle accounts from the checkpoint](paged-state.md)
 - [Peer links: no heartbeats, instances in place of deduplication](peer-links.md)
 - [Fewer packets](packets.md)
+- [The leader's fixed costs on a small machine](leader-cost.md)
 - [What broke on separate machines](fleet.md)
 
 ## Gateways and phones

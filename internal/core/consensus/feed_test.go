@@ -14,6 +14,7 @@ func TestLeaderWithFeedSubscribersCommitsBeforeItProposes(t *testing.T) {
 		c := startLedCluster(t, []uint64{1, 1, 1, 1})
 		leader, uncommittedCount := c.nodes[0], 0
 		leader.engine.config.HasFeedSubscribers = func() bool { return hasSubscribers }
+		leader.proposalDelay = -testBlockInterval
 		leader.modifyMessage = func(message *Message) {
 			if message.Proposal != nil && leader.tip.Certified.Certificate.Vote.View < message.Sender.FinalizedView {
 				uncommittedCount++

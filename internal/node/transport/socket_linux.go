@@ -24,7 +24,7 @@ func setAcknowledgeTimeout(connection *net.TCPConn, timeout time.Duration) error
 }
 
 // delayedAckReader lets the acknowledgement of a message share the packet of its reply. Linux otherwise acknowledges each message
-// by itself for a while after any reply has taken 40 ms. That is a quarter of a leader's packets: see journal/leader-cost.md.
+// by itself for a while after any reply has taken 40 ms. That is a fifth of the packets of agreement: see journal/leader-cost.md.
 type delayedAckReader struct {
 	io.Reader
 	raw syscall.RawConn
