@@ -129,9 +129,6 @@ func (c *Chain) recoverChain() error {
 	c.signatures.setHeights(stored.unchecked)
 	c.installState(state, &stored.restart)
 	c.resetCheckpoints(&stored.restart, snapshotBytes)
-	if !c.config.isReadOnly {
-		state.ReadBusyAccounts()
-	}
 
 	ids, err := c.checkpoints.ListIDs()
 	if err != nil {
@@ -145,6 +142,9 @@ func (c *Chain) recoverChain() error {
 		return err
 	}
 	c.maintenance.evictedEnd = stored.restart.replayPosition
+	if !c.config.isReadOnly {
+		state.ReadBusyAccounts(c.store.BlockLog.CountOlderSegmentBytes(stored.restart.replayPosition))
+	}
 	if err = c.replayLogs(stored.restart.replayPosition); err == nil && !c.config.isReadOnly {
 		c.state.PrepareMigration()
 	}

@@ -70,10 +70,11 @@ func (s *State) IsNonResident(address *protocol.Address) bool {
 	return s.accounts.IsNonResident(address)
 }
 
-// ReadBusyAccounts reads all accounts of a state that has just been opened, if they fit in memory and the checkpoint shows that the shard
-// will soon need most of them. Each page is verified before its first use, or by a Preload. It changes no result.
-func (s *State) ReadBusyAccounts() {
-	if s.wasBusy {
+// ReadBusyAccounts reads all accounts of a state that has just been opened, if they fit in memory and it will soon need most of them: the
+// checkpoint shows a busy shard, or replayBytes of blocks follow it, with a byte for each account. Each page is verified before its first
+// use, or by a Preload. It changes no result.
+func (s *State) ReadBusyAccounts(replayBytes uint64) {
+	if s.wasBusy || replayBytes >= s.committed.CountAccounts() {
 		s.accounts.ReadAllPages(s.coreCount)
 	}
 }

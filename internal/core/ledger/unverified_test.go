@@ -31,11 +31,13 @@ func TestOnlyABusyShardReadsAllAccounts(t *testing.T) {
 		require.NoError(t, err)
 
 		opened.SetResidentLimit(accountCount / 2)
-		opened.ReadBusyAccounts()
+		opened.ReadBusyAccounts(2 * accountCount)
 		require.Less(t, opened.CountResidentAccounts(), 100, "the accounts exceed the resident limit")
 		opened.SetResidentLimit(2 * accountCount)
-		opened.ReadBusyAccounts()
+		opened.ReadBusyAccounts(accountCount / 2)
 		require.Equal(t, isBusy, opened.CountResidentAccounts() >= accountCount, "block size %d", blockSize)
+		opened.ReadBusyAccounts(2 * accountCount)
+		require.GreaterOrEqual(t, opened.CountResidentAccounts(), accountCount, "a long replay follows")
 	}
 }
 

@@ -40,6 +40,14 @@ func (s *Segments) GetFirstSegmentEnd() Position {
 	return s.open.getEnd()
 }
 
+// CountOlderSegmentBytes returns the bytes from position up to the newest segment. It is valid before Recover.
+func (s *Segments) CountOlderSegmentBytes(position Position) uint64 {
+	if len(s.bases) == 0 {
+		return 0
+	}
+	return max(position, s.getNewestBase()) - position
+}
+
 // ListSegmentRanges returns the positions of each segment.
 func (s *Segments) ListSegmentRanges() []Range { return s.listSegments(Range{End: s.GetEnd()}) }
 

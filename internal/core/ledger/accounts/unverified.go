@@ -22,7 +22,7 @@ const hashedPagesPerCore = 8192
 // ReadAllPages makes the absent pages of a result of OpenTable resident and unverified, on at most coreCount cores. It does nothing
 // unless they fit, and ignores an error, which the read of a needed page then reports.
 func (t *Table) ReadAllPages(coreCount int) {
-	if !t.NeedsPreload() || t.migration.tree != nil {
+	if !t.NeedsPreload() || t.HasUnverifiedPages() || t.migration.tree != nil {
 		return
 	}
 	p, loaded := &t.pager, recordstore.Store{Size: t.Size, Pages: slices.Clone(t.Pages)}
