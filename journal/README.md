@@ -73,6 +73,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [The national peak's busiest shard on separate machines](national-shard-on-separate-machines.md)
 - [The fleet at version 5](fleet-of-version-5.md)
 - [Telling the product from the machine](benchmark-method.md)
+- [The cost of the load](load-cost.md)
 - [The national peak's busiest shard](national-shard.md)
 - [A saturated shard at version 5](saturated-shard-of-version-5.md)
 - [Early execution, larger checks and lookups off the loop](pipelined-execution.md)
