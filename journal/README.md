@@ -55,6 +55,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Execution speed](execution.md)
 - [The account store at 12.5 million accounts](account-store.md)
 - [Catching up and restarting at that size](catch-up.md)
+- [Restarting a node of that size under load](restart-of-a-large-shard.md)
 - [A subtree for the link leaves](link-subtree.md)
 - [The cost of a block](block-cost.md)
 - [A validator's intake: hints, packed batches and fewer messages](intake.md)
