@@ -254,6 +254,7 @@ func (n *connection) FetchClosingHash(ctx context.Context, shard protocol.ShardI
 	case ctx.Err() != nil:
 		return hash, context.Cause(ctx)
 	}
+	failover.RestartExtension(ctx) // A network that drops datagrams must not shorten the time in which a witness is reached.
 	path := protocol.ClosingHashPath(n.network, shard, epoch)
 	data, err := n.fetchPath(ctx, method, path, protocol.FormatOpenEpoch(n.network, shard, epoch))
 	if err == nil {

@@ -2,14 +2,18 @@ package client
 
 import (
 	"context"
+	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/api/datagram"
+	"github.com/nalora/nalora/internal/sdk/failover"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -43,4 +47,34 @@ func TestOnlyAStatementAboutItsOwnNetworkAndShardOpensAnEpoch(t *testing.T) {
 			require.Equal(t, isOpen, state.isOpen, statement)
 		})
 	}
+}
+
+func TestDroppedDatagramsLeaveAWitnessItsWholeReachTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reachTimeout = 1500 * time.Millisecond
+		var dialedAt atomic.Pointer[time.Time]
+		options := Options{
+			DialDatagrams: func(context.Context, Gateway, string) (net.Conn, error) {
+				local, remote := net.Pipe()
+				go func() { _, _ = io.Copy(io.Discard, remote) }()
+				return local, nil
+			},
+			DialGateway: func(context.Context, Gateway, string) (net.Conn, error) {
+				dialedAt.Store(new(time.Now()))
+				<-t.Context().Done()
+				return nil, net.ErrClosed
+			},
+		}
+		client := &Client{ctx: t.Context(), network: &Network{}, options: options, tickets: newTicketBook(protocol.NetworkID{}, &options)}
+		client.discovery.client = client
+		confirmedCtx, cancel := context.WithCancel(t.Context())
+		cancel() // Faster witnesses have confirmed.
+		ctx, cancel := failover.ExtendContext(confirmedCtx, reachTimeout)
+		defer cancel()
+		startedAt := time.Now()
+		_, err := client.newConnection(Gateway{Shard: 1, URL: "https://gateway.test"}).FetchClosingHash(ctx, 0, 7)
+		require.Error(t, err)
+		require.Equal(t, statementTimeout, dialedAt.Load().Sub(startedAt))
+		require.Equal(t, reachTimeout, time.Since(*dialedAt.Load()))
+	})
 }

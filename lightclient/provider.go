@@ -27,7 +27,7 @@ type Provider interface {
 
 // TipProvider is an optional extension of Provider, for a gateway that can state its newest header more cheaply than it proves an account.
 type TipProvider interface {
-	// FetchTip returns the gateway's own statement, or the height 0.
+	// FetchTip returns the gateway's own statement. headerHash is zero without one, or if FetchAccount would refuse that header.
 	FetchTip(ctx context.Context) (height uint64, headerHash protocol.Hash)
 }
 

@@ -34,7 +34,8 @@ func (c *Client) queryTwoOperators(ctx context.Context, shard *shardState, token
 	views, headers := make(chan unverifiedView, 1), make(chan *protocol.Header, 1)
 	balance, err := c.queryBalance(ctx, shard, token, func(source *Gateway) {
 		once.Do(func() {
-			go func() { views <- shard.fetchFromOtherOperator(secondCtx, source.Operator, token, headers) }()
+			minHeight := shard.getCheckpoint().Height // The first read raises it.
+			go func() { views <- shard.fetchFromOtherOperator(secondCtx, source.Operator, token, minHeight, headers) }()
 		})
 	})
 	if err != nil {
@@ -63,13 +64,14 @@ func (c *Client) queryTwoOperators(ctx context.Context, shard *shardState, token
 }
 
 // hasNoOtherTip reports whether source states that it has neither a higher header than the one from headers, nor another of its height.
-func hasNoOtherTip(ctx context.Context, source *Gateway, headers <-chan *protocol.Header) bool {
+// A source below minHeight would refuse a read, which then goes to another gateway, so its statement does not count.
+func hasNoOtherTip(ctx context.Context, source *Gateway, minHeight uint64, headers <-chan *protocol.Header) bool {
 	provider, isSupported := source.Provider.(TipProvider)
 	if !isSupported {
 		return false
 	}
 	height, headerHash := provider.FetchTip(ctx)
-	if height == 0 {
+	if height < minHeight || headerHash.IsZero() {
 		return false
 	}
 	select {
@@ -83,11 +85,11 @@ func hasNoOtherTip(ctx context.Context, source *Gateway, headers <-chan *protoco
 // fetchFromOtherOperator returns the first view from a gateway of the shard that operator does not run. It returns the zero value if
 // none responds within Config.HedgeDelay, or if the view could not be newer than the header of the first read, which headers brings.
 func (s *shardState) fetchFromOtherOperator(
-	ctx context.Context, operator string, token *protocol.ReadToken, headers <-chan *protocol.Header,
+	ctx context.Context, operator string, token *protocol.ReadToken, minHeight uint64, headers <-chan *protocol.Header,
 ) unverifiedView {
 	others := failover.OrderEndpoints(slices.DeleteFunc(slices.Clone(s.client.gateways.Load().byShard[s.id]),
 		func(gateway *Gateway) bool { return gateway.Operator == operator }))
-	if len(others) > 0 && hasNoOtherTip(ctx, others[0], headers) || ctx.Err() != nil {
+	if len(others) > 0 && hasNoOtherTip(ctx, others[0], minHeight, headers) || ctx.Err() != nil {
 		return unverifiedView{}
 	}
 	timedCtx, cancel := context.WithTimeout(ctx, s.config.HedgeDelay)

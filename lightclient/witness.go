@@ -259,7 +259,7 @@ func (q *witnessQuery) askWitness(ctx context.Context, witness *Gateway) (*proto
 	requestCtx := ctx
 	if !q.isOnTime {
 		var cancel context.CancelFunc
-		requestCtx, cancel = extendContext(ctx, q.getReachTimeout())
+		requestCtx, cancel = failover.ExtendContext(ctx, q.getReachTimeout())
 		defer cancel()
 	}
 	hash, err := q.fetchClosingHash(requestCtx, witness)
@@ -290,19 +290,6 @@ func (q *witnessQuery) askWitness(ctx context.Context, witness *Gateway) (*proto
 		}
 	})
 	return hash, err
-}
-
-// extendContext returns a context that ends when ctx has ended and minDuration has passed.
-func extendContext(ctx context.Context, minDuration time.Duration) (context.Context, context.CancelFunc) {
-	extended, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	timer := time.AfterFunc(minDuration, func() {
-		select {
-		case <-ctx.Done():
-			cancel()
-		case <-extended.Done():
-		}
-	})
-	return extended, func() { timer.Stop(); cancel() }
 }
 
 // fetchClosingHash takes the hash from a chain of one step if the client is on time, because a gateway holds that

@@ -77,8 +77,8 @@ type Statement struct {
 	// The rest describes the gateway. Its Height is 0 until it has caught up.
 	Network       protocol.NetworkID
 	Shard         protocol.ShardID
-	Epoch, Height uint64 // Its open epoch, and its newest header.
-	HeaderHash    protocol.Hash
+	Epoch, Height uint64        // Its open epoch, and its newest header.
+	HeaderHash    protocol.Hash // Zero while it refuses balance reads under that header, which only looks current.
 	ListSequence  uint64
 	// ClosingHash is the hash of the header that has closed the epoch of Query, or nil if the gateway knows none.
 	ClosingHash *protocol.Hash

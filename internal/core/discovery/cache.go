@@ -77,11 +77,8 @@ func (d *Directory) loadFile() error {
 	}
 	for index := range loaded.Shards {
 		shard := &loaded.Shards[index]
-		d.shards[index] = shardState{
-			committee:       &shard.Committee,
-			previousMembers: shard.PreviousMembers.NodeKeys,
-			recentChanges:   shard.Changes,
-		}
+		d.shards[index] = shardState{committee: &shard.Committee, previousMembers: shard.PreviousMembers.NodeKeys}
+		d.shards[index].recentChanges.Store(&shard.Changes)
 		for _, stored := range shard.Records {
 			d.records[stored.NodeKey] = &stored
 		}
@@ -103,7 +100,7 @@ func (d *Directory) saveFile(now time.Time) time.Time {
 		state := &d.shards[index]
 		saved.Shards = append(saved.Shards, cachedShard{
 			Committee: *state.committee, PreviousMembers: protocol.Directory{NodeKeys: state.previousMembers},
-			Changes: state.recentChanges[max(0, len(state.recentChanges)-1):],
+			Changes: state.listNewestChanges(1),
 			Records: d.listRecords(d.listRecordOwners(protocol.ShardID(index), d.config.Shard)),
 		})
 	}

@@ -106,7 +106,8 @@ func (d *Directory) GetCommittee(shard protocol.ShardID) *protocol.Committee {
 	return d.shards[shard].committee
 }
 
-// GetEpochChange returns the change that closes closedEpoch of shard if it is among the newest few, or nil.
+// GetEpochChange returns the change that closes closedEpoch of shard if it is among the newest few, or nil. Any goroutine may
+// call it, so that the unauthenticated requests of wallets do not reach the event loop.
 func (d *Directory) GetEpochChange(shard protocol.ShardID, closedEpoch uint64) *protocol.EpochChange {
 	if int(shard) < len(d.shards) {
 		if changes := d.shards[shard].listChangesFrom(closedEpoch); len(changes) > 0 {

@@ -86,8 +86,8 @@ func (d *Directory) takeUnpushedUpdates(now time.Time, shard protocol.ShardID) S
 	updated := Section{Shard: shard, Epoch: d.shards[shard].committee.Document.Epoch}
 	owners := state.unpushedRecords
 	// A change whose epoch has already ended comes from catching up, and is not new to anyone else.
-	if state.hasUnpushedChange && len(state.recentChanges) > 0 && now.Before(state.getOverdueTime()) {
-		updated.Changes = state.recentChanges[len(state.recentChanges)-1:]
+	if newest := state.listNewestChanges(1); state.hasUnpushedChange && len(newest) > 0 && now.Before(state.getOverdueTime()) {
+		updated.Changes = newest
 		owners = slices.DeleteFunc(slices.Clone(state.listMembers()), func(id peer.ID) bool {
 			return slices.Contains(state.previousMembers, id) && !slices.Contains(state.unpushedRecords, id)
 		})

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/peer"
@@ -17,7 +18,8 @@ const maxRecentChanges = 4
 type shardState struct {
 	committee       *protocol.Committee
 	previousMembers []peer.ID
-	recentChanges   []*protocol.EpochChange // Consecutive; the last one introduces committee.
+	// recentChanges are consecutive, and the last one introduces committee. Any goroutine may read them.
+	recentChanges atomic.Pointer[[]*protocol.EpochChange]
 	// anchor is a verified document at least two epochs after committee. It vouches for its predecessor, which
 	// verifies the change that names the anchor's node keys, so no earlier change is needed.
 	anchor       *protocol.StakeDocument
@@ -73,25 +75,35 @@ func (s *shardState) adoptChange(change *protocol.EpochChange) (isNew bool) {
 		return false
 	}
 	s.previousMembers = s.listMembers()
+	kept := s.listNewestChanges(maxRecentChanges - 1)
 	if epoch != s.committee.Document.Epoch+1 {
-		s.previousMembers, s.recentChanges = nil, nil
+		s.previousMembers, kept = nil, nil
 	}
 	s.committee = &change.Next
 	if s.anchor != nil && s.anchor.Epoch <= epoch+1 {
 		s.anchor = nil
 	}
 	s.referrals = slices.DeleteFunc(s.referrals, func(list referralList) bool { return list.epoch <= epoch })
-	s.recentChanges = append(s.recentChanges[max(0, len(s.recentChanges)+1-maxRecentChanges):], change)
+	s.recentChanges.Store(new(append(slices.Clip(kept), change)))
 	return true
 }
 
 // listChangesFrom returns the changes from the one that closes epoch onwards, or nil if that one is not kept.
 func (s *shardState) listChangesFrom(epoch uint64) []*protocol.EpochChange {
-	newestEpoch := s.committee.Document.Epoch
-	if epoch >= newestEpoch || newestEpoch-epoch > uint64(len(s.recentChanges)) {
-		return nil
+	changes := s.listNewestChanges(maxRecentChanges)
+	for index, change := range changes {
+		if change.Next.Document.Epoch-1 == epoch {
+			return changes[index:]
+		}
 	}
-	return s.recentChanges[len(s.recentChanges)-int(newestEpoch-epoch):]
+	return nil
+}
+
+func (s *shardState) listNewestChanges(maxCount int) []*protocol.EpochChange {
+	if changes := s.recentChanges.Load(); changes != nil {
+		return (*changes)[max(0, len(*changes)-maxCount):]
+	}
+	return nil
 }
 
 func (d *Directory) indexMembers() {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/internal/core/ledger/ledgertest"
 	"github.com/nalora/nalora/internal/gateway/follower"
 	"github.com/nalora/nalora/protocol"
 )
@@ -27,4 +28,12 @@ func TestViewThatOnlyLooksCurrentIsWithheld(t *testing.T) {
 		view.Tip.Header.Time = protocol.NewTimestamp(now.Add(-test.blockAge))
 		require.Equal(t, test.hidesAge, (&Service{startedAt: now.Add(-test.uptime)}).hidesAge(view, now), name)
 	}
+}
+
+func TestStatementHasNoHeaderHashWhileGetAccountWouldRefuse(t *testing.T) {
+	f := newFixture(t, func(options *ledgertest.Options) { options.Time = protocol.NewTimestamp(time.Now()) })
+	require.Equal(t, f.service.config.Follower.GetView().Version.Hash, f.service.BuildStatement(t.Context(), 0, 0).HeaderHash)
+	f.service.startedAt = time.Now().Add(time.Hour)
+	statement := f.service.BuildStatement(t.Context(), 0, 0)
+	require.True(t, statement.Height > 0 && statement.HeaderHash.IsZero())
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/api/datagram"
@@ -160,7 +161,7 @@ func (s *Service) getClosingHash(request *http.Request) ([]byte, error) {
 func (s *Service) findClosingHash(ctx context.Context, shard protocol.ShardID, epoch uint64) (_ *protocol.Hash, err error) {
 	var change *protocol.EpochChange
 	if shard != s.config.Shard {
-		change = s.config.FindEpochChange(ctx, shard, epoch)
+		change = s.config.FindEpochChange(shard, epoch)
 		if change == nil {
 			return nil, s.scope.CheckShard(shard)
 		}
@@ -178,7 +179,9 @@ func (s *Service) BuildStatement(ctx context.Context, shard protocol.ShardID, ep
 	statement := datagram.Statement{Network: s.network, Shard: s.config.Shard}
 	if view := s.config.Follower.GetView(); view != nil {
 		statement.Epoch = view.Version.Committee.Document.Epoch
-		statement.Height, statement.HeaderHash = view.Tip.Header.Height, view.Version.Hash
+		if statement.Height = view.Tip.Header.Height; !s.hidesAge(view, time.Now()) {
+			statement.HeaderHash = view.Version.Hash
+		}
 		if shard != s.config.Shard || epoch < statement.Epoch {
 			statement.ClosingHash, _ = s.findClosingHash(ctx, shard, epoch) // The client treats a failure as it treats ignorance.
 		}

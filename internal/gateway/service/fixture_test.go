@@ -115,7 +115,7 @@ func newFixtureWithVerifiers(t *testing.T, verifierCount int, changes ...func(*l
 		TableBytes:      64 << 20,
 		CacheBytes:      fixtureCacheBytes,
 		GetHealth:       func() *health.Summary { return cmp.Or(f.health.Load(), &fixtureHealth) },
-		FindEpochChange: func(context.Context, protocol.ShardID, uint64) *protocol.EpochChange { return nil },
+		FindEpochChange: func(protocol.ShardID, uint64) *protocol.EpochChange { return nil },
 	})
 	f.service.startedAt = options.Time.Time() // The blocks do not follow the clock.
 	mux := http.NewServeMux()

@@ -63,8 +63,8 @@ type Config struct {
 	GetHealth func() *health.Summary
 	// FetchCredit returns the encoded proof of the credit of a cross-shard debit.
 	FetchCredit func(ctx context.Context, debit *protocol.Receipt) ([]byte, error)
-	// FindEpochChange returns the change that closed an epoch of another shard, or nil if it is unknown.
-	FindEpochChange func(ctx context.Context, shard protocol.ShardID, epoch uint64) *protocol.EpochChange
+	// FindEpochChange returns the change that closed an epoch of another shard, or nil if it is unknown. It must not wait.
+	FindEpochChange func(shard protocol.ShardID, epoch uint64) *protocol.EpochChange
 }
 
 // Service implements api.GatewayServiceHandler.
