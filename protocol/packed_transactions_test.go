@@ -73,6 +73,12 @@ func TestUnpackedTransactionsOutliveTheirStorage(t *testing.T) {
 	require.Equal(t, codectest.CloneValue(list.Transactions[7]), kept)
 }
 
+// Under -race, a pointer to a record that exceeds its allocation ends the process.
+func TestBytesWithoutTransactionsAreRefused(t *testing.T) {
+	const count, byteCount = 0, 8
+	require.Error(t, codec.Decode(append([]byte{count, byteCount}, make([]byte, byteCount)...), new(packedList)))
+}
+
 func TestPackedSizes(t *testing.T) {
 	measure := func(transactions ...*Transaction) int {
 		return len((&PackedTransactions{Transactions: transactions}).appendPacked(nil))

@@ -38,7 +38,8 @@ func (s *TransactionStorage) reserveCapacity(count, byteCount int) {
 	if count <= len(s.records) && byteCount <= len(s.encodings) {
 		return
 	}
-	count, byteCount = computeCapacity(len(s.records), count), computeCapacity(len(s.encodings), byteCount)
+	// The pointer to each part must hold a whole element, also for a malformed batch without transactions.
+	count, byteCount = computeCapacity(len(s.records), max(1, count)), computeCapacity(len(s.encodings), byteCount)
 	words := make([]uint64, (count*storedRecordBytes+byteCount)/8+1) // The last byte is spare, so no part starts at the end.
 	next := unsafe.Pointer(&words[0])
 	s.records, s.hints = takePart[Transaction](&next, count), takePart[signature.Hint](&next, count)
