@@ -2,6 +2,8 @@
 
 The goals: 1.8 times fc9d777's rate per validator core without AVX-512 and 2.5 times with it, 3.2 times one core on four, and 1,000,000 transfers/s on eight. **All are missed.** [Where the time goes](saturated-shard-of-version-5.md) has the result.
 
+Early proposals were [deleted later](load-allowance.md#what-was-chosen).
+
 ## Why a real shard is twice as slow as the microbenchmarks
 
 | Suspect | Finding |
