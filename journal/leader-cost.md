@@ -42,7 +42,16 @@ Each row adds to the previous ones, and is one run unless it lists several.
 | Ten, on the last build | 110, 108; 263, 261 |
 
 **A gateway's batch raced the votes.** The feed released it one hop after the proposal, so it reached the leader together with the quorum's last vote, and missed half of the proposals. With the feed first it is 8 ms early.
-The small leader pays that back in longer views. Without the emulated costs, one shard of 25 at 1,563/s went from 80 and 78 ms to 68, where fc9d777 took 99: one run each, on 16 shared cores.
+The small leader pays that back in longer views. Without the emulated costs, that change alone took one shard of 25 from 80 ms to 68.
+
+Three alternating runs of 6 s without the emulation, in memory on 16 shared Zen 5 cores, with the code of 667204a:
+
+| p50 in ms | fc9d777 | Version 5 | Ratio of the means | Goal |
+| --- | --- | --- | --- | --- |
+| 25 validators at 1,563/s | 95.9; 98.9; 97.7 | 67.1; 66.9; 66.3 | 69% | 70% |
+| Across 8 shards of 4, with 35 entries a second per channel | 322; 333; 323 | 247; 249; 247 | 76% | 75% |
+
+We guessed that the spacing of slices causes the second row's miss. Without it, three further pairs had 251, 243 and 249 ms against 327, 333 and 326, so it stays.
 
 **No timer sets the block rate.** A slower leader makes longer views, and now also asks for fewer slices. Its work per block therefore stays fixed, and only the transfers' own cost grows.
 
