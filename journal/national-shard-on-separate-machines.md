@@ -70,3 +70,32 @@ The cheaper data path did not raise the rate. The run of 1bb6b7f ended with cred
 ## The third series
 
 Question, written before the run: do the four cases of [slow members](slow-members.md) hold when each validator has its own core and disk? The cluster has two shards of 25 one-core validators, six gateways and two load machines.
+
+At 1b500927, on quiet Zen 5, one run each:
+
+| | Trailing | Onset | Several | After a stall |
+| --- | --- | --- | --- | --- |
+| Longest gap under load, ms | 1,873 | 906 | 500 | 1,013 |
+| Settled by both shards, of 38,000/s | 29,941 | 36,388 | 34,894 | 35,566 |
+| `LIVENESS` | **Violated:** p99 of 7.4 s | Held | Held | Undecided, behind the stall's backlog |
+
+## The fourth series
+
+Question, written before the run: do the gateways keep up with the national shard once a follower that trails executes longer runs?
+
+At 41c679e9 on Zen 4, one run of 20 s each. The gateways lost 11 to 16% of their time to their hosts, and one up to 42%, although none had lost over 6% in the test before the runs.
+
+| | No phones | Half of the phones | The clients' mix | A hot account, forwards and 9% phones |
+| --- | --- | --- | --- | --- |
+| Offered per second | 117,000 | 117,000 | 117,000 | 176,000 |
+| Settled | **114,541** | 59,016 | 39,738 | 155,313 |
+| p50 / p99 within the shard | **204 / 465** | Collapsed | Collapsed | 1,365 / 10,554 |
+| Across shards | **538 / 1,266** | Collapsed | Collapsed | 1,084 / not drained |
+| A gateway's machine, %: computing / network / outside / stolen / idle | 22 / 2 / 9 / 12 / 53 | 47 / 4 / 15 / 16 / 15 | 55 / 5 / 18 / 11 / 9 | 45 / 3 / 14 / 12 / 23 |
+| Its packets per second, received | 6,711 | 46,512 | 59,569 | 27,935 |
+| A validator's machine, idle | 56 | 59 | 66 | 49 |
+
+1. **Without phones the busiest shard meets the target, and every promise held.** None of 38,535 forwards of a verified credit was rejected.
+2. **Blaming the event loop was a wrong guess, or only a part.** With phones the gateways' whole machines are saturated, and their tunnel, which is one thread, ran at 77 to 99%.
+3. The excess is the clients' own doing. Once results are later than the hedge delay, phones ask further gateways. One gateway then got 18,500 new and 8,600 repeated datagrams in about a second, where the mix needs 8,000.
+   By the profiles, handshakes took twice the time that the mix needs.
