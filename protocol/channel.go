@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/nalora/nalora/protocol/codec"
 )
@@ -147,6 +148,18 @@ func (e *OutboxEntry) codeFields(c *codec.Codec) {
 	c.Bytes(&e.Reference, MaxReferenceBytes)
 }
 
+// leafPool holds the leaves of extendByEntries.
+var leafPool = sync.Pool{New: func() any { return new([]Hash) }}
+
+// extendByEntries is Frontier.Extend for the hashes of entries.
+func extendByEntries(frontier *Frontier, entries []OutboxEntry) Frontier {
+	leaves := leafPool.Get().(*[]Hash)
+	defer leafPool.Put(leaves)
+	*leaves = slices.Grow((*leaves)[:0], len(entries))[:len(entries)]
+	HashMessages(*leaves, func(output []byte, index int) []byte { return entries[index].AppendEncoding(output) })
+	return frontier.Extend(*leaves...)
+}
+
 // Slice carries consecutive outbox entries, and the source's own cursor as an acknowledgement, under
 // one finalization.
 //
@@ -192,7 +205,7 @@ func (s *Slice) VerifyInclusion(destination ShardID, inbox *Frontier) (Frontier,
 	if err := s.Channel.Verify(header, destination); err != nil {
 		return Frontier{}, err
 	}
-	extended := inbox.Extend(HashEach(s.Entries)...)
+	extended := extendByEntries(inbox, s.Entries)
 	if err := extended.VerifyPrefix(outbox, s.Remainder); err != nil {
 		return Frontier{}, err
 	}

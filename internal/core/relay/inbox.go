@@ -140,12 +140,19 @@ func (b *inbox) containsPosition(position Position) bool {
 }
 
 // copySlice returns a copy that keeps neither the message of slice nor its trimmed entries in memory. Only joinEntries may use the
-// capacity of its entries.
-func (b *inbox) copySlice(slice protocol.Slice) protocol.Slice {
+// capacity of its entries. Unless preceding is nil, it is the newest segment, and moves along to a new array.
+func (b *inbox) copySlice(slice protocol.Slice, preceding *protocol.Slice) protocol.Slice {
 	slice.Source.Certificate.Signers = slices.Clone(slice.Source.Certificate.Signers)
 	count := len(slice.Entries)
 	if count > len(b.unusedEntries) {
-		b.unusedEntries = make([]protocol.OutboxEntry, max(count, min(slicesPerArray*count, maxArrayEntries)))
+		var moved []protocol.OutboxEntry
+		if preceding != nil {
+			moved = preceding.Entries
+		}
+		array := make([]protocol.OutboxEntry, len(moved)+max(count, min(slicesPerArray*count, maxArrayEntries)))
+		if b.unusedEntries = array[copy(array, moved):]; preceding != nil {
+			preceding.Entries = array[:len(moved)]
+		}
 	}
 	copy(b.unusedEntries, slice.Entries)
 	slice.Entries, b.unusedEntries = b.unusedEntries[:count], b.unusedEntries[count:]
@@ -205,14 +212,15 @@ func (b *inbox) add(slice protocol.Slice, committed, head *ledger.Version) error
 	if err != nil {
 		return err
 	}
-	slice, b.frontier = b.copySlice(slice), frontier
+	b.frontier = frontier
 	if slice.NextDocument != nil {
 		b.document = slice.NextDocument
 	}
 	if last >= 0 && b.segments[last].NextDocument == nil && len(b.segments[last].Entries)+len(slice.Entries) <= segmentEntries {
-		b.segments[last] = joinSlices(b.segments[last], slice)
+		copied := b.copySlice(slice, &b.segments[last])
+		b.segments[last] = joinSlices(b.segments[last], copied)
 	} else {
-		b.segments = append(b.segments, slice)
+		b.segments = append(b.segments, b.copySlice(slice, nil))
 	}
 	return nil
 }
