@@ -81,7 +81,9 @@ func ProveLeaves(size uint64, indexes []uint64, readNode NodeReader) (proof Proo
 			visitRange(middle, end, indexes[leftCount:])
 		}
 	}
-	if len(indexes) > 0 {
+	if len(indexes) > 0 && uint64(len(indexes)) < size {
+		// This holds the proof of one leaf, and of most sets of random ones.
+		proof = make(Proof, 0, min(len(indexes)*bits.Len64(size/uint64(len(indexes))), int(min(size-uint64(len(indexes)), maxProofHashes)))+1)
 		visitRange(0, size, indexes)
 	}
 	return proof
