@@ -168,7 +168,9 @@ func (c *Chain) advanceDeferred(now time.Time) {
 	if len(q.headers) == 0 || !q.isIdle(now) || c.checkPinnedRecords() != nil || c.checkNoForgery() != nil {
 		return
 	}
-	step := c.selectStep(uint64(q.window.Advance(now, pacing.StepInterval, c.getMaxStepBytes())))
+	// The window also shrinks by the waits between two steps, which only larger steps amortize. So a step has a minimum for each core.
+	minStepBytes := min(pacing.MinWindowBytes*c.GetCoreCount(), pacing.MaxWindowBytes/2)
+	step := c.selectStep(uint64(max(minStepBytes, q.window.Advance(now, pacing.StepInterval, c.getMaxStepBytes()))))
 	path, _ := c.findPath(step.Certificate.Vote.HeaderHash) // finalizeNow repeats an error.
 	path = path[:min(len(path), 2*stepBlocksPerCore*c.GetCoreCount())]
 	path = slices.DeleteFunc(path, func(pending *pendingBlock) bool { return pending.block != nil })

@@ -18,6 +18,12 @@ const (
 	maxQueuedBytes = 2 * peer.MaxPayloadBytes
 )
 
+// mergedBytesPerCore and maxMergedBytes bound the feed messages that become one run, and so its time on the loop.
+const (
+	mergedBytesPerCore = 2 << 20
+	maxMergedBytes     = 8 << 20
+)
+
 // importer verifies received runs off the loop and applies them on it, one at a time and in order. While it applies
 // one, it verifies the next.
 type importer struct {
@@ -33,6 +39,7 @@ type queuedRun struct {
 	bytes        int
 	earlierErr   error            // Of another run in the same message.
 	isAtTip      bool             // Its source pushed it as the newest blocks of the shard.
+	feedSource   peer.ID          // Zero unless it ends a feed message.
 	sourceHeight uint64           // That its source has claimed in a response to a request, or 0.
 	isApplied    bool             // It extended the chain.
 	verification *runVerification // Nil until it has started.
@@ -95,7 +102,7 @@ func (s *Syncer) isAdvancedBy(run *queuedRun) bool {
 }
 
 // enqueueRuns decodes body as a runList, and calls last.done exactly once, after all of its runs. last then
-// describes the last run, except that isApplied and the error cover all of them.
+// describes the last run, except that isApplied and the error cover all of them. Merged feed messages share one call.
 func (s *Syncer) enqueueRuns(now time.Time, last *queuedRun, body []byte) error {
 	i := &s.importer
 	var runs RunList
@@ -113,6 +120,12 @@ func (s *Syncer) enqueueRuns(now time.Time, last *queuedRun, body []byte) error 
 		last.earlierErr = cmp.Or(last.earlierErr, err)
 	}
 	wasIdle := len(i.queue) == 0
+	if !wasIdle && len(runs) == 1 && s.canMergeRuns(i.queue[len(i.queue)-1], last) {
+		previous := i.queue[len(i.queue)-1]
+		previous.Blocks, previous.Last, previous.isAtTip = append(previous.Blocks, last.Blocks...), last.Last, last.isAtTip
+		previous.bytes, i.queuedBytes = previous.bytes+last.bytes, i.queuedBytes+last.bytes
+		return nil
+	}
 	for _, run := range runs[:len(runs)-1] {
 		i.queue = append(i.queue, &queuedRun{Run: run, sourceHeight: last.sourceHeight, done: finishEarlier})
 	}
@@ -122,6 +135,16 @@ func (s *Syncer) enqueueRuns(now time.Time, last *queuedRun, body []byte) error 
 		s.verifyRun(now, i.queue[0])
 	}
 	return nil
+}
+
+// canMergeRuns reports whether next continues previous, which still waits, and is from the same feed. Each run costs a certificate, two
+// waits for the scheduler, an update of the state tree and a commit. So a follower that trails catches up with fewer, longer ones.
+func (s *Syncer) canMergeRuns(previous, next *queuedRun) bool {
+	return previous.verification == nil && next.feedSource != peer.ID{} && previous.feedSource == next.feedSource &&
+		previous.Last.Ancestor == nil && next.Last.Ancestor == nil && !previous.Last.Certified.Header.IsClosing() &&
+		len(next.Blocks) > 0 && next.getLastHeight() == previous.getLastHeight()+uint64(len(next.Blocks)) &&
+		len(previous.Blocks)+len(next.Blocks) <= blockstore.MaxRunBlocks &&
+		previous.bytes+next.bytes <= min(mergedBytesPerCore*s.chain.GetCoreCount(), maxMergedBytes)
 }
 
 func (s *Syncer) finishRun(now time.Time, err error) {
