@@ -83,7 +83,8 @@ func ProveLeaves(size uint64, indexes []uint64, readNode NodeReader) (proof Proo
 	}
 	if len(indexes) > 0 && uint64(len(indexes)) < size {
 		// This holds the proof of one leaf, and of most sets of random ones.
-		proof = make(Proof, 0, min(len(indexes)*bits.Len64(size/uint64(len(indexes))), int(min(size-uint64(len(indexes)), maxProofHashes)))+1)
+		count := uint64(len(indexes))
+		proof = make(Proof, 0, 1+min(count*uint64(bits.Len64(size/count)), size-count, maxProofHashes))
 		visitRange(0, size, indexes)
 	}
 	return proof
