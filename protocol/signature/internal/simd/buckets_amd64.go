@@ -2,7 +2,10 @@
 
 package simd
 
-import "math/bits"
+import (
+	"math"
+	"math/bits"
+)
 
 // stepsPerPause is a number of kernel calls that take about 0.1 to 0.5 ms.
 const stepsPerPause = 1024
@@ -20,9 +23,9 @@ type termList [1<<15 + 32]term
 type bucketWorkspace struct {
 	points     [maxPoints]affineEntry
 	nextTerms  vector
-	runningSum point
+	runningSum runningSum
 	// bucketSums holds the running sums at the ends of the buckets, by magnitude.
-	bucketSums [maxMagnitude + 1]point
+	bucketSums [maxMagnitude + 1]runningSum
 
 	// words holds each lane's word of the points' recoded scalars. Its padding has the purpose of that in termList.
 	words [laneCount][maxPoints + 24]uint32
@@ -86,7 +89,7 @@ func (b *bucketWorkspace) addBuckets(sum *point, bucketCount int, pause func()) 
 			b.endedLanes[end] |= 1 << lane
 		}
 	}
-	b.runningSum = identityPoint
+	b.runningSum.setIdentity()
 	for position := 0; ; position++ {
 		for lanes := &b.endedLanes[position]; *lanes != 0; *lanes &= *lanes - 1 {
 			lane := bits.TrailingZeros8(*lanes) % laneCount
@@ -101,12 +104,21 @@ func (b *bucketWorkspace) addBuckets(sum *point, bucketCount int, pause func()) 
 		}
 		addTerms(&b.runningSum, &b.points[0], &b.nextTerms, &b.terms[0][position+1])
 	}
-	for magnitude := 1; magnitude <= bucketCount; magnitude++ {
-		addPoint(sum, &b.bucketSums[magnitude])
+	for magnitude := 2; magnitude <= bucketCount; magnitude++ {
+		addRunningSums(&b.bucketSums[1], &b.bucketSums[magnitude])
 	}
+	addTotal(sum, &b.bucketSums[1])
 }
 
-func copyLane(destination, source *point, lane uint16) {
+func (s *runningSum) setIdentity() {
+	one := fillVector(math.Float64bits(1))
+	if UsesIFMA {
+		one = fillVector(1)
+	}
+	*s = runningSum{{one}, {one}, {one}}
+}
+
+func copyLane(destination, source *runningSum, lane uint16) {
 	lane %= laneCount
 	for index := range destination {
 		to, from := &destination[index], &source[index]

@@ -27,6 +27,16 @@ var (
 
 func fillVector(word uint64) vector { return vector{word, word, word, word, word, word, word, word} }
 
+// hashedItemCount is the number of items that are hashed before any is weighed. The two kernels together exceed the instruction cache.
+const hashedItemCount = 128
+
+// hashGroups sets v.digests for at most hashedItemCount items.
+func (v *verifier) hashGroups(items []Item) {
+	for first := 0; first < len(items); first += laneCount {
+		v.hashChallenges(&v.digests[first/laneCount], items[first:min(len(items), first+laneCount)])
+	}
+}
+
 // hashChallenges sets lane i of state to the SHA-512 state of R, the key and the message of items[i].
 func (v *verifier) hashChallenges(state *[8]vector, items []Item) {
 	for lane := range items {

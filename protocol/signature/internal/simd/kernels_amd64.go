@@ -25,7 +25,10 @@ type affinePoint struct {
 // entry is a single point in three cache lines: Y+X, Y-X, 2dT and 2Z.
 type entry [24]uint64
 
-// affineEntry is the coordinates of one lane of an affinePoint, in two cache lines.
+// runningSum is a point whose limbs have the form that the instruction set adds fastest: with AVX2, signed floating-point numbers.
+type runningSum point
+
+// affineEntry is the coordinates of one lane of an affinePoint, in two cache lines. Its limbs have the form of a runningSum's.
 type affineEntry [16]uint64
 
 // scalarGroup holds the inputs and outputs of weighScalars.
@@ -90,10 +93,13 @@ func storeAffineEntries(entries *[laneCount]*affineEntry, q *affinePoint)
 // in the other lanes. It prefetches the points of later terms, and checks no bounds.
 //
 //go:noescape
-func addTerms(p *point, firstPoint *affineEntry, terms *vector, nextTerm *term)
+func addTerms(p *runningSum, firstPoint *affineEntry, terms *vector, nextTerm *term)
 
 //go:noescape
-func addPoint(p, q *point)
+func addRunningSums(p, q *runningSum)
+
+//go:noescape
+func addTotal(p *point, q *runningSum)
 
 // maskZeroX sets mask to zero in the lanes where x is not zero.
 //

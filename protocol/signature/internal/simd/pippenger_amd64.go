@@ -74,9 +74,11 @@ func (v *verifier) weighItems(items []Item, keyCount int, plan *windowPlan) bool
 	v.keySums = append(v.keySums[:0], make([]scalar, keyCount)...)
 	bias := repeatWord(plan.bias)
 	for first := 0; first < len(items); first += laneCount {
-		if first%stepsPerPause == 0 {
+		if first%hashedItemCount == 0 {
 			v.pause()
+			v.hashGroups(items[first:min(len(items), first+hashedItemCount)])
 		}
+		v.scalars.digest = v.digests[first%hashedItemCount/laneCount]
 		groupItems := items[first:min(len(items), first+laneCount)]
 		for lane := range groupItems {
 			// Exchanging the words in every second item gives all lanes equally many digits.

@@ -121,6 +121,7 @@ func (v *verifier) checkLanes(items []Item) (failedLanes uint8) {
 		first := laneCount * group
 		groupItems := items[first:min(len(items), first+laneCount)]
 		v.drawCoefficients(group)
+		v.hashChallenges(&v.scalars.digest, groupItems)
 		failedLanes |= v.weighGroup(groupItems)
 		for lane := range laneCount {
 			v.recoded[first+lane].setSum(v.scalars.keyScalar.getLane(lane), keyBias)

@@ -38,6 +38,7 @@ const (
 // workspace has no pointers, and only fields of whole cache lines precede a vector, so the allocator aligns every vector.
 type workspace struct {
 	scalars      scalarGroup
+	digests      [hashedItemCount / laneCount][8]vector
 	sum, partial point
 	powers       [5]elementPairs
 	encodings    [maxPointVectors]wordVectors
@@ -171,10 +172,9 @@ func visitChunks(items []Item, maxLength int, visit func(offset int, chunk []Ite
 
 func divideUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }
 
-// weighGroup fills v.scalars for up to eight items, whose coefficients the caller has set. It returns the
+// weighGroup fills v.scalars for up to eight items, whose coefficients and digests the caller has set. It returns the
 // lanes whose s is not canonical.
 func (v *verifier) weighGroup(items []Item) (invalidLanes uint8) {
-	v.hashChallenges(&v.scalars.digest, items)
 	for lane, item := range items {
 		response := parseScalar(item.Signature[32:])
 		v.scalars.response.setLane(lane, response)

@@ -109,3 +109,13 @@ func (k avx512) squareElement(a element) element {
 	k.accumulateProducts(columns, a, a, false, includeSquares)
 	return k.foldColumns(columns)
 }
+
+func (k avx512) getSumLimbBound() uint64               { return maxCarriedLimb }
+func (k avx512) convertToSumLimbs(a element) element   { return a }
+func (k avx512) convertFromSumLimbs(a element) element { return a }
+
+func (k avx512) addTerm(p point, q addend, signs *value) point {
+	return k.addPoints(p, q, k.spreadSignBit(signs))
+}
+
+func (k avx512) addRunningSum(p, q point) point { return k.addPoints(p, k.convertToAddend(q), nil) }

@@ -65,19 +65,22 @@ var kernelDefinitions = []struct {
 	}},
 	{"storeAffineEntries", func(k *kernel) {
 		lanes := k.declareLanePointers("entries")
-		k.scatterWords(lanes, k.loadVectors(k.declarePointer("q"), 3*limbCount, maxCarriedLimb))
+		k.scatterWords(lanes, convertElements(k.loadVectors(k.declarePointer("q"), 3*limbCount, maxCarriedLimb), k.convertToSumLimbs))
 	}},
 	{"addTerms", func(k *kernel) {
 		p, table := k.declarePointer("p"), k.loadPointer(k.declareArgument("firstPoint"))
 		terms := k.declarePointer("terms")
 		k.advanceTerms(table, terms, k.declareArrayPointer("nextTerm", termListBytes))
-		q := splitAffinePoint(k.gatherWords(k.locateTerms(table, terms), 3*limbCount, maxCarriedLimb))
-		negatedMask := k.spreadSignBit(k.shiftLeft(k.loadVectors(terms, 1, unbounded)[0], 63))
-		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), q, negatedMask))...)
+		q := splitAffinePoint(k.gatherWords(k.locateTerms(table, terms), 3*limbCount, k.getSumLimbBound()))
+		k.storeRunningSum(p, k.addTerm(k.loadRunningSum(p), q, k.shiftLeft(k.loadVectors(terms, 1, unbounded)[0], 63)))
 	}},
-	{"addPoint", func(k *kernel) {
+	{"addRunningSums", func(k *kernel) {
 		p := k.declarePointer("p")
-		q := k.convertToAddend(k.loadPoint(k.declarePointer("q")))
+		k.storeRunningSum(p, k.addRunningSum(k.loadRunningSum(p), k.loadRunningSum(k.declarePointer("q"))))
+	}},
+	{"addTotal", func(k *kernel) {
+		p, total := k.declarePointer("p"), k.loadVectors(k.declarePointer("q"), 4*limbCount, k.getSumLimbBound())
+		q := k.convertToAddend(splitPoint(convertElements(total, k.convertFromSumLimbs)))
 		k.storeVectors(p, k.concatPoint(k.addPoints(k.loadPoint(p), q, nil))...)
 	}},
 	{"maskZeroX", func(k *kernel) {

@@ -6,8 +6,11 @@ import (
 	"slices"
 )
 
-// commutativeOpcodes may exchange their two inputs.
-var commutativeOpcodes = []string{"VPADDQ", "VPANDQ", "VPORQ", "VPXORQ", "VPMULUDQ"}
+// commutativeOpcodes may exchange their last two inputs.
+var commutativeOpcodes = []string{"VPADDQ", "VPANDQ", "VPORQ", "VPXORQ", "VPMULUDQ", "VADDPD", "VFMADD231PD", "VFMSUB231PD"}
+
+// blendOpcode is the only one with three inputs whose output does not overwrite the first.
+const blendOpcode = "VBLENDVPD"
 
 // allocator assigns registers in one pass. When none is free it evicts the value whose next use is furthest away.
 type allocator struct {
@@ -55,6 +58,9 @@ func (k *kernel) emitBody() (lines []string, frameBytes int) {
 
 func (k *kernel) allocateRegisters() *allocator {
 	instructions := removeDeadCode(k.instructions)
+	if k.usesMemoryOperands && (k.functionName == "addTerms" || k.functionName == "addRunningSums") {
+		instructions = scheduleInstructions(instructions)
+	}
 	a := &allocator{target: k.target, registers: make([]*value, k.registerCount), uses: map[*value][]int{}}
 	for position, next := range instructions {
 		for _, input := range next.listInputs() {
@@ -90,12 +96,12 @@ func (a *allocator) isMemoryOperand(input *value) bool {
 // loadInputs returns the registers of the inputs of next, except for a last input that it reads from memoryOperand.
 func (a *allocator) loadInputs(next *instruction) (registers []int, memoryOperand string) {
 	inputs := next.listInputs()
-	if len(inputs) == 2 && inputs[0] != inputs[1] {
-		if slices.Contains(commutativeOpcodes, next.opcode) && !a.isMemoryOperand(inputs[1]) && a.isMemoryOperand(inputs[0]) {
-			slices.Reverse(inputs)
+	if last := len(inputs) - 1; last > 0 && !slices.Contains(inputs[:last], inputs[last]) && next.opcode != blendOpcode {
+		if slices.Contains(commutativeOpcodes, next.opcode) && !a.isMemoryOperand(inputs[last]) && a.isMemoryOperand(inputs[last-1]) {
+			slices.Reverse(inputs[last-1:])
 		}
-		if a.isMemoryOperand(inputs[1]) {
-			inputs, memoryOperand = inputs[:1], inputs[1].home
+		if a.isMemoryOperand(inputs[last]) {
+			inputs, memoryOperand = inputs[:last], inputs[last].home
 		}
 	}
 	for _, input := range inputs {
@@ -109,14 +115,16 @@ func (a *allocator) loadInputs(next *instruction) (registers []int, memoryOperan
 
 func (a *allocator) emitInstruction(next *instruction) {
 	a.current = next
+	isTied := len(next.listInputs()) == len(next.operands) && next.opcode != blendOpcode
+	// A load can be the copy that the output overwrites.
+	isReloadable := isTied && a.isMemoryOperand(next.operands[0]) && !slices.Contains(next.operands[1:], next.operands[0])
 	inputs, memoryOperand := a.loadInputs(next)
 	if next.output == nil {
 		a.emitLine(next.opcode, inputs[0], next.address)
 		return
 	}
 	var output int
-	isTied := len(inputs) == len(next.operands)
-	if len(inputs) > 0 && len(a.uses[a.registers[inputs[0]]]) == 0 {
+	if len(inputs) > 0 && (len(a.uses[a.registers[inputs[0]]]) == 0 || isReloadable) {
 		output = inputs[0]
 	} else if output = a.freeRegister(inputs, !isTied); isTied {
 		a.emitLine("VMOVDQA64", inputs[0], output)

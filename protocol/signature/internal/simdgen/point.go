@@ -1,6 +1,9 @@
 package main
 
-import "math/big"
+import (
+	"math/big"
+	"slices"
+)
 
 // point is a point of the twisted Edwards curve in extended coordinates, with Y+X and Y-X in place of X and Y.
 type point struct{ sum, difference, z, t element }
@@ -31,6 +34,26 @@ func (k *kernel) gatherPoint(lanes []pointer) point {
 
 func (k *kernel) concatPoint(p point) []*value {
 	return k.concatElements(p.sum, p.difference, p.z, p.t)
+}
+
+func (k *kernel) loadRunningSum(source pointer) point {
+	return splitPoint(k.loadVectors(source, 4*limbCount, k.getSumLimbBound()))
+}
+
+func (k *kernel) storeRunningSum(destination pointer, p point) {
+	limbs := slices.Concat(p.sum, p.difference, p.z, p.t)
+	for _, limb := range limbs {
+		k.requireBound(limb, k.getSumLimbBound())
+	}
+	k.storeVectors(destination, limbs...)
+}
+
+// convertElements applies convert to each element of limbs.
+func convertElements(limbs []*value, convert func(element) element) (converted []*value) {
+	for next := range slices.Chunk(limbs, limbCount) {
+		converted = append(converted, convert(next)...)
+	}
+	return converted
 }
 
 func (k *kernel) convertToAddend(p point) addend {

@@ -21,6 +21,14 @@ type instructionSet interface {
 	// multiplyElements and squareElement take carried elements and return an uncarried one.
 	multiplyElements(a, b element) element
 	squareElement(a element) element
+
+	// The remaining methods serve Pippenger's method, whose terms and running sums have limbs in a form of the target.
+	getSumLimbBound() uint64
+	convertToSumLimbs(a element) element
+	convertFromSumLimbs(a element) element
+	// addTerm returns p+q, or p-q in the lanes where the top bit of signs is set. The Z of q is 1.
+	addTerm(p point, q addend, signs *value) point
+	addRunningSum(p, q point) point
 }
 
 // target describes one kind of processor. All targets share the memory layout of eight lanes, and one with

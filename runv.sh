@@ -1,0 +1,1 @@
+for r in 1 2 3 4 5; do for t in kv/*.test; do echo $t $(GODEBUG=cpu.avx512f=off $t -test.run xx -test.bench AddTerms -test.benchtime 0.05s | awk '/ns.add/{print $5}'); done; done | sort -k1,1 -k2n | awk '{a[$1]=a[$1]" "$2} END{for(k in a)print k,a[k]}' | sort
