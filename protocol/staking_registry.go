@@ -137,14 +137,16 @@ type Registry struct {
 
 // ExecutedOrder is the view of a restart order, and the hash of its content.
 type ExecutedOrder struct {
-	View uint64
-	Hash Hash
+	View, Epoch     uint64
+	Hash, BlockHash Hash
 }
 
 // Code implements codec.Value.
 func (o *ExecutedOrder) Code(c *codec.Codec) {
 	c.Varint(&o.View)
 	o.Hash.Code(c)
+	c.Varint(&o.Epoch)
+	o.BlockHash.Code(c)
 }
 
 // GetExecutedOrder returns the zero value if no order of shard has been executed.

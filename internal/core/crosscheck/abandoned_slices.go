@@ -1,10 +1,10 @@
 package crosscheck
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/ledger/execution"
 	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/ceremony"
@@ -48,17 +48,15 @@ func (c *Checker) matchOrders(shard protocol.ShardID, predicate func(*orderRecor
 // IsAbandoned reports whether a recorded restart order may abandon the block of source. That includes the ancestors of the order's
 // block, which look like the blocks of a fork.
 func (c *Checker) IsAbandoned(source *protocol.CertifiedHeader) bool {
-	vote := &source.Certificate.Vote
-	return c.matchOrders(vote.Shard, func(record *orderRecord) bool {
-		return (record.precedesRestart(source) && vote.HeaderHash != record.BlockHash) ||
-			(vote.Shard != record.Shard && vote.View < record.view)
-	})
+	return c.config.Chain.GetCommitted().IsBelowFloor(source)
 }
 
 // isReverted reports whether a recorded restart order, unless it is revoked, reverts the block of source.
 func (c *Checker) isReverted(source *protocol.CertifiedHeader) bool {
 	vote := &source.Certificate.Vote
-	return c.matchOrders(vote.Shard, func(record *orderRecord) bool { return record.Shard == vote.Shard && record.abandonsVote(vote) })
+	return c.matchOrders(vote.Shard, func(record *orderRecord) bool {
+		return record.Shard == vote.Shard && record.abandonsVote(vote) && !execution.HasAdopted(source, record.view)
+	})
 }
 
 // isClosingAbandoned reports whether a recorded order reverts the epoch change of closing, which this node's chain has not accepted.
@@ -66,7 +64,8 @@ func (c *Checker) isClosingAbandoned(closing *protocol.CertifiedHeader) bool {
 	header := &closing.Header
 	return c.config.Chain.GetCommitted().PeerDocuments[header.Shard].Epoch <= header.Epoch &&
 		slices.ContainsFunc(c.orders, func(record *orderRecord) bool {
-			isAbandoned := record.precedesRestart(closing) && closing.Certificate.Vote.HeaderHash != record.BlockHash && !record.isRevoked()
+			isAbandoned := record.precedesRestart(closing) && closing.Certificate.Vote.HeaderHash != record.BlockHash && !record.isRevoked() &&
+				!execution.HasAdopted(closing, record.view)
 			if isAbandoned && header.Shard != c.shard {
 				record.revocations[header.Shard].needsCheck = true
 			}
@@ -84,20 +83,6 @@ func (c *Checker) discardSlices(now time.Time, shard protocol.ShardID, order *ce
 		c.discarded[shard] = pickHigher(c.discarded[shard], new(*buffered))
 	}
 	c.config.DiscardSlices(now, shard)
-}
-
-func (c *Checker) requestRevocations() {
-	for _, record := range c.orders {
-		for _, shard := range record.listAffectedShards() {
-			if check := record.revocations[shard]; check.needsCheck {
-				check.needsCheck = false
-				ownMembers := c.config.Chain.GetCommitted().Committee.Directory.NodeKeys
-				for _, id := range slices.Concat(c.config.Directory.GetCommittee(shard).Directory.NodeKeys, ownMembers) {
-					c.sendMessage(id, &message{isRequest: true, order: record.Order, isRevocationRequest: true, affectedShard: shard})
-				}
-			}
-		}
-	}
 }
 
 // readLastHeader returns the newest final header of epoch or an earlier one, or nil. It runs off the loop.
@@ -125,44 +110,4 @@ func (r *orderRecord) isBypassedBy(last *protocol.CertifiedHeader) bool {
 // order, or has used it before version 4, when every epoch began with view 1.
 func (r *orderRecord) isOutlivedBy(header *protocol.CertifiedHeader) bool {
 	return header != nil && header.Header.Epoch > r.Epoch && r.precedesRestart(header)
-}
-
-// serveRevocation responds if this shard has bypassed its own order, or has continued after another shard's.
-func (c *Checker) serveRevocation(requester peer.ID, order *ceremony.Order) {
-	if !c.isOwnNetwork(order) {
-		return
-	}
-	record := cmp.Or(c.findOrder(protocol.HashValue(&order.Content)), newOrderRecord(order))
-	hasContinued := order.Shard != c.shard && c.hasExecuted(record)
-	isOutlived := record.isOutlivedBy(c.config.Chain.Tip())
-	c.runForPeer(requester, func() {
-		if hasContinued || isOutlived || (order.Shard == c.shard && record.isBypassedBy(c.readLastHeader(order.Epoch))) {
-			c.sendMessage(requester, &message{revokedOrderHash: &record.hash})
-		}
-	}, func() {})
-}
-
-// passOnRevocation responds to a node of this shard if record, which may be nil, abandons no block of shard.
-func (c *Checker) passOnRevocation(requester peer.ID, record *orderRecord, shard protocol.ShardID) {
-	if record != nil && record.revocations[shard] != nil && (record.revocations[shard].isProved || record.isRevoked()) {
-		c.sendMessage(requester, &message{revokedOrderHash: &record.hash, affectedShard: shard})
-	}
-}
-
-// handleRevocation also accepts the result of a third of this shard's stake. Members that disagree would otherwise reject each other's
-// proposals for as long as the affected shard lacks its quorum.
-func (c *Checker) handleRevocation(from peer.ID, shard protocol.ShardID, response *message) {
-	if shard == c.shard {
-		shard = response.affectedShard
-	}
-	record := c.findOrder(*response.revokedOrderHash)
-	if record == nil || shard == c.shard {
-		return
-	}
-	if check := record.revocations[shard]; check != nil && !slices.Contains(check.revokers, from) {
-		check.revokers = append(check.revokers, from)
-		isRevoker := func(id peer.ID) bool { return slices.Contains(check.revokers, id) }
-		check.isProved = check.isProved || protocol.IsQuorum(c.sumStake(shard, isRevoker)) ||
-			protocol.IntersectsQuorums(sumMemberStake(c.config.Chain.GetCommitted().Committee, isRevoker))
-	}
 }

@@ -192,8 +192,6 @@ func (c *Checker) dispatchMessage(now time.Time, from peer.ID, shard protocol.Sh
 		c.serveClosedBranch(from, received.epoch, *received.haltedHeight)
 	case shard == c.shard && received.revokedOrderHash != nil && received.affectedShard == c.shard:
 		c.recordBypass(from, *received.revokedOrderHash)
-	case received.revokedOrderHash != nil:
-		c.handleRevocation(from, shard, received)
 	case received.evidence != nil:
 		if received.order == nil || record != nil { // An order that this node cannot verify may resolve the fork.
 			err = c.handleEvidence(from, received.evidence)
@@ -210,10 +208,6 @@ func (c *Checker) dispatchMessage(now time.Time, from peer.ID, shard protocol.Sh
 		err = c.handleResponse(now, from, shard, received)
 	case shard == c.shard && received.isRevocationRequest && received.affectedShard == c.shard && received.order != nil:
 		c.serveBypass(from, cmp.Or(record, newOrderRecord(received.order))) // The union may have replaced the keys that approved it.
-	case shard == c.shard && received.isRevocationRequest:
-		c.passOnRevocation(from, record, received.affectedShard)
-	case received.order != nil && received.isRevocationRequest:
-		c.serveRevocation(from, received.order)
 	case shard != c.shard:
 		c.respondToOtherShard(from, shard, received.epoch, record)
 	default:

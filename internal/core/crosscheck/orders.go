@@ -125,7 +125,6 @@ func (c *Checker) maintainOrders(now time.Time) {
 		c.recordOrder(now, c.ownOrder.Order)
 	}
 	c.saveOrders()
-	c.requestRevocations()
 	c.requestRestartProof()
 }
 

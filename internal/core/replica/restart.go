@@ -116,9 +116,6 @@ func (a *application) CheckRestart(now time.Time) error {
 
 // checkSliceSources refuses a proposal with a slice that a restart order may abandon.
 func (a *application) checkSliceSources(proposed []protocol.Slice) error {
-	if len(proposed) > 0 && !a.checker.HasOrdersOfQuorum() {
-		return consensus.ErrNotReady
-	}
 	for index := range proposed {
 		if source := &proposed[index].Source; a.checker.IsAbandoned(source) {
 			return fmt.Errorf("the slice of shard %d at height %d precedes a restart order", source.Header.Shard, source.Header.Height)

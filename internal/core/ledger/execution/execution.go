@@ -95,6 +95,7 @@ func (e *execution) executeBody(candidates *protocol.Body, verifySlices BatchVer
 		e.staking.RecordRestart(notices[0].RestartView, e.parent.Header.Height)
 		e.result.Block.Body.Notices, notices = []protocol.Notice{notices[0]}, notices[1:]
 	}
+	e.version.Registry = e.parent.Registry
 	e.executeSlices(candidates.Slices, verifySlices)
 	e.executeTransactions(candidates.Transactions)
 	e.expireAuthorizations()
@@ -106,6 +107,9 @@ func (e *execution) executeBody(candidates *protocol.Body, verifySlices BatchVer
 	e.version.Registry = e.staking.GetRegistry()
 	if e.version.Header.Time >= e.parent.Committee.Document.EndsAt {
 		e.closeEpoch()
+	}
+	if registry := e.version.Registry; registry != e.parent.Registry && len(registry.ExecutedOrders) > 0 {
+		registries.Store(protocol.HashValue(registry), registry)
 	}
 }
 

@@ -85,6 +85,9 @@ func (e *execution) acceptSlice(batch *sliceBatch, slice *protocol.Slice) error 
 func (v *Version) trimAndCheckSlice(slice *protocol.Slice) (protocol.Frontier, error) {
 	source, destination := slice.Source.Header.Shard, v.Header.Shard
 	channel := &v.Channels[source]
+	if v.Registry != nil && v.IsBelowFloor(&slice.Source) {
+		return protocol.Frontier{}, ErrStaleSlice
+	}
 	if slice.FirstIndex < channel.Inbox.Size {
 		creditedCount := channel.Inbox.Size - slice.FirstIndex
 		if creditedCount > uint64(len(slice.Entries)) {

@@ -41,6 +41,7 @@ func (t *Transition) applyRestartOrder(encoded []byte) error {
 	registry := t.modifyRegistry()
 	missingCount := max(0, int(order.Shard)+1-len(registry.ExecutedOrders))
 	registry.ExecutedOrders = slices.Concat(registry.ExecutedOrders, make([]protocol.ExecutedOrder, missingCount))
-	registry.ExecutedOrders[order.Shard] = protocol.ExecutedOrder{View: view, Hash: protocol.HashValue(&order.Content)}
+	registry.ExecutedOrders[order.Shard] = protocol.ExecutedOrder{View: view, Hash: protocol.HashValue(&order.Content),
+		Epoch: order.Epoch, BlockHash: order.BlockHash}
 	return nil
 }
