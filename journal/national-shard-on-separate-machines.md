@@ -99,3 +99,7 @@ At 41c679e9 on Zen 4, one run of 20 s each. The gateways lost 11 to 16% of their
 2. **Blaming the event loop was a wrong guess, or only a part.** With phones the gateways' whole machines are saturated, and their tunnel, which is one thread, ran at 77 to 99%.
 3. The excess is the clients' own doing. Once results are later than the hedge delay, phones ask further gateways. One gateway then got 18,500 new and 8,600 repeated datagrams in about a second, where the mix needs 8,000.
    By the profiles, handshakes took twice the time that the mix needs.
+
+## Ten minutes
+
+Question, written before the run: does `national-shard.toml` keep its p99 within 1 s in every 10 s, over several checkpoints? Its seven nodes write 700 MB/s, which one disk does not sustain, so each gets its own machine.
