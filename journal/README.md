@@ -112,6 +112,8 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Charging HTTP/2 streams before they get a goroutine](http2-stream-meter.md)
 - [Handshakes, inbound queues and the directory: an allowance per source](peer-admission.md)
 - [The cost of a wake-up](wake-up.md)
+- [Witnesses without a handshake](attestations.md)
+- [Keeping phones off TLS when gateways are slow](handshakes-under-overload.md)
 
 ## Wallets and payments
 

@@ -28,7 +28,7 @@ Seeds 930188, 73100500 and 73100600 at 42221a4c violated `LIVENESS` on a running
 
 - A client kept its oldest and its newest attempt, although both could be at one silent gateway. A batch now keeps one at a second gateway, which fixes 930188.
   For phones that was rejected: they would hold three requests in a stall instead of two.
-- A hedge that finds the honest gateways in their backoff goes to the silent one, and waits out a doubled timeout there. That is open: `SilentGatewayHoldsALateHedge`. A shorter timeout would make every phone
+- A hedge that finds the honest gateways in their backoff goes to the silent one, and waits out a doubled timeout there. That was [fixed later](handshakes-under-overload.md#changed-tests). A shorter timeout would make every phone
   repeat its request each 4 s in a stall with one dead gateway.
 
 ## What held

@@ -65,4 +65,4 @@ A Zen 5 took 2.1 ms. Of that, the three TLS handshakes are 60%, their connection
 - A witness's answer is public, so P-256 alone would do, for an estimated 15% less. But that connection now also brings the witness's ticket, whose keys would lose their post-quantum secrecy.
 - `SecP256r1MLKEM768` has a cheaper classical half in Go than `X25519MLKEM768`. A reverse proxy without it would silently negotiate no post-quantum exchange.
 - Only removing the witnesses' handshakes reaches the goal. A witness could sign a Merkle tree of its askers' nonces with its certificate's key, once per 20 ms, and reply by datagram. That keeps the wallet's choice of witnesses, and the
-  same trust. It is a new protocol that needs a review, and a gateway behind a proxy lacks the key, so it was not built.
+  same trust. It is a new protocol that needs a review, and a gateway behind a proxy lacks the key, so it was built only [later](attestations.md).

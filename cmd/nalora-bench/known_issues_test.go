@@ -26,9 +26,10 @@ func TestLongKnownIssuePhonesAfterStall(t *testing.T) {
 }
 
 func TestLongKnownIssuePhoneOverload(t *testing.T) {
-	const capacity, firstSecond, endSecond = 400, 2, 7
+	const capacity, firstSecond, endSecond = 50, 2, 7
 	var settledCount float64
-	for _, point := range runScenarioFile(t, "phones-overload").Timeline[firstSecond:endSecond] {
+	result := runScenarioFile(t, "phones-overload", "--set", "load.rate=500", "--set", "load.phone_browser_share=1.0")
+	for _, point := range result.Timeline[firstSecond:endSecond] {
 		settledCount += float64(point.SettledPerSecond)
 	}
 	assert.GreaterOrEqual(knownissue.ExpectFailure(t), settledCount/(endSecond-firstSecond), 0.9*capacity)
