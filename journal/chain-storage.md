@@ -56,6 +56,11 @@ checkpoint. Each node now starts up to a quarter early, by its node key. Alterna
 The simultaneous peaks all fell at the checkpoint, but the noise is larger than the effect and the 1,251 ms peak is unexplained. So the gain is **not shown**; the change
 stays on the argument alone, and should be measured on a quiet machine.
 
+## The time to open
+
+With 187,500 accounts and a full checkpoint interval of about 700,000 transfers, opening took 1.3 to 1.8 s at commit bcc7b0d, on one core of a shared AMD EPYC machine
+(three runs of `go test ./internal/core/chain -run - -bench Open -cpu 1`). Building the genesis state took about 1.1 µs per account on one core.
+
 ## Wrong guesses
 
 - "Sync a directory's parent only if we created it." A failed first attempt, or a plain `MkdirAll` elsewhere, left an existing directory that a power

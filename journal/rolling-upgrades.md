@@ -51,7 +51,14 @@ wait for the off-site gateway. A first version refused with an error, which ende
 `scenarios/last-stop.toml` restarts four validators on two cores each and two gateways at once, from fc9d777 to version 5, under 1,500 transfers/s. A wrapper removed `datagram_listen` from the
 configuration of the old program.
 
-[Upgrades](../docs/operate/upgrades.md#from-version-4-or-earlier) has the figures. The benchmark reports `LIVENESS` as violated in the large runs, because it counts a started process as online.
+| Accounts in the shard | No block for | Longest wait of a payment |
+| --- | --- | --- |
+| 187,500, which is a sixteenth of 3 million | 0.5, 0.5 and 1.1 s | 0.8, 1.0 and 2.6 s |
+| 12,500,000 | 5.4, 6.0 and 9.6 s | 7.7, 8.8 and 10.8 s |
+
+These are three runs of `scenarios/last-stop.toml` from commit fc9d777 to the development build of version 5, on one busy Zen 5 machine with two cores per validator and 1,500 transfers/s. Every payment settled.
+
+The benchmark reports `LIVENESS` as violated in the large runs, because it counts a started process as online.
 
 In one run with 12.5 million accounts, the old processes took 1.3 s to exit, and a validator took 4.5 s to read and hash its accounts for the new layout of the tree. Recovery took 0.2 s. Hashing beside the running
 old release could save most of the 4.5 s, but needs twice the memory and a second command, for a size that is 66 times today's. It was not built.
