@@ -9,8 +9,9 @@ const (
 	termLength = 1 << 20 // That of consensus.
 	// countsPerTerm follows from versions 3 and 4, whose counter was a time in microseconds, and whose term was its millisecond.
 	countsPerTerm = 1000
-	// counterStep exceeds the terms of any epoch, and thereby the views of the lost blocks that followed an earlier order.
-	counterStep = 1 << 20 * countsPerTerm
+	// counterStep keeps an order minViewJump above lost blocks of up to 65,536 terms, even if the clock is behind. It equals 131 s, and
+	// must stay below the duration of a ceremony: the clock exceeds a forgotten counter only if that was not ahead of it.
+	counterStep = 2 * minViewJump / termLength * countsPerTerm
 )
 
 // The bounds on the Counter of an order. Half of all terms remain for the views after the highest one.

@@ -14,8 +14,8 @@ import (
 // the order's view. If the shard resumes without the order, a quorum of its members revokes the record.
 //
 // The order also reverts the credits of its abandoned transfers, which a lost node of one of its StalledShards may hold. So the
-// slices of such a shard are refused too, unless they follow a later ceremony, until a quorum of its members shows that it has
-// executed the order.
+// slices of such a shard are refused too, until a quorum of its members shows that it has executed the order. A view above the order's
+// suffices only once this shard has credited one, because the lost blocks can follow a ceremony that the order's writer did not know.
 
 // revocation is the progress of the check whether an order has abandoned any block of one shard.
 type revocation struct {
@@ -51,7 +51,7 @@ func (c *Checker) IsAbandoned(source *protocol.CertifiedHeader) bool {
 	vote := &source.Certificate.Vote
 	return c.matchOrders(vote.Shard, func(record *orderRecord) bool {
 		return (record.precedesRestart(source) && vote.HeaderHash != record.BlockHash) ||
-			(vote.Shard != record.Shard && vote.View < record.view)
+			(vote.Shard != record.Shard && min(vote.View, getViewPosition(c.credited[vote.Shard]).view) < record.view)
 	})
 }
 

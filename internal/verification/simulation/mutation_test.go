@@ -143,7 +143,7 @@ var reversionMutations = []mutation{
 	},
 	{
 		"slices of a stalled shard credited", TagExactlyOnce, "internal/core/crosscheck/abandoned_slices.go",
-		"vote.Shard != record.Shard && vote.View < record.view", "false",
+		"vote.Shard != record.Shard && min(vote.View, getViewPosition(c.credited[vote.Shard]).view) < record.view", "false",
 	},
 	{
 		"inbox compared by size", TagExactlyOnce, "internal/core/replica/channel_checks.go",
