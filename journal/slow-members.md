@@ -105,6 +105,7 @@ Only `slow-after-stall` is clearly better than at c4240a5. `slow-onset` and `slo
   That is not possible beside one large stake without a tenth term to the first honest leader, and stays a known issue. A leader whose execution lags has no guard by a fast majority, because it cannot execute a proposal anyway.
 - Seed 67000500 at 9e8474dc fails the check of `ISOLATION`. Two of six members had lost their disks, and the simulator restarted them about every second for 8 s while they downloaded. That check, unlike the one of `LIVENESS`,
   does not require one quorum to stay online. It was left as it is.
+- Seeds 66005330 and 66005614 failed the check of `LIGHT-CLIENT`, which took a proof from a slow validator while a job was executing its stored blocks. Only gateways serve proofs, so the check now skips such a validator.
 
 ## Empty blocks, complaints and echoes
 

@@ -36,6 +36,9 @@ func (s *shard) checkLightClient() {
 	if tip == nil || stored.State().Head() != stored.State().Committed() || tip.Header.Epoch < checkpoint.Document.Epoch {
 		return
 	}
+	if !server.isGateway() && stored.IsExecutingDeferred() { // A job may own its accounts. Only gateways serve proofs to clients.
+		return
+	}
 	s.checkForgedSlice(stored.State())
 	if len(checkpoint.Document.Members) == 0 {
 		checkpoint.Network, checkpoint.Document = s.networkID, s.committees[0].Document
