@@ -83,6 +83,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Another pass over the cost of a transfer](transfer-cost.md)
 - [Throughput of versions 1 and 2 on one machine](earlier-figures.md)
 - [What version 2 costs per transfer](version-2-cost.md)
+- [What the fixes of version 4 cost](costs-of-version-4.md)
 - [Chain storage: flat files instead of Pebble](chain-storage.md)
 - [The archive and the disk budget](archive.md)
 - [Surviving the loss of a region](lost-region.md)

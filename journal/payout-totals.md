@@ -43,3 +43,15 @@ on two cores of a busy machine.
 
 A batch of 60,000 rows that fc9d777 had begun in the wrong unit and that was killed was refused with a total in the other unit, also under a new name. It resumed without a total on
 an empty host, and paid each row once.
+
+## What a right total does not excuse
+
+| Refused, although the total is right | Because |
+| --- | --- |
+| Another currency than the network's, or two | The ledger converts nothing. Any ISO 4217 code or symbol, its name in any of about 40 languages, or any word after `amounts in` can name it in an amount, its heading, a title, a note, the sheet's name or page header, or alone in another column. `--currency-column`, with a column or `none`, limits the search to that column and the amounts. |
+| A heading with another unit than the total selects, such as `Amount in cents`, or a title or note that names cents beside amounts in major units | One of them is wrong. |
+| A row with a valid amount and no recipient, unless it is a sum of other rows | A payment lacks its address, or a row is missing. |
+| A row above the header | The header was sorted into the rows. |
+| A CSV row with more cells than others, after its reference or beyond the header | An unquoted delimiter may have split a cell. |
+| A ditto mark, `#N/A` or `1.23E+15` as a reference | The text is lost. |
+| A results file | Its rows have been sent. |

@@ -27,7 +27,7 @@ required refusals built in. The old check for trailing data, `Decoder.More`, had
 ## What remains
 
 - HTTP removes a header's padding before any program sees it, so `a ` in a header is the key `a`. The padded path is refused.
-- A payment with an ambiguous key that is still pending during the upgrade is refused as unused, although it can execute for 10 minutes. The changelog has the step.
+- A payment with an ambiguous key that is still pending during the upgrade is refused as unused, although it can execute for 10 minutes. [The upgrade guide](../docs/operate/upgrade-from-version-4.md) has the step.
 - If an earlier release has already cancelled the plain form of a key that it paid in another encoding, the plain key keeps that result.
 
 ## The workbook's escapes
