@@ -74,6 +74,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [One shard of version 5 on separate machines](one-shard-on-separate-machines.md)
 - [The national peak's busiest shard on separate machines](national-shard-on-separate-machines.md)
 - [The fleet at version 5](fleet-of-version-5.md)
+- [Figures of earlier builds](earlier-figures.md), and [on separate machines](earlier-fleet-figures.md)
 - [Telling the product from the machine](benchmark-method.md)
 - [The cost of the load](load-cost.md)
 - [The national peak's busiest shard](national-shard.md)

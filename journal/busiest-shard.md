@@ -54,7 +54,7 @@ At 400,000/s no leader but the proposer now sends over 2 MB in 10 s, and a membe
 
 ## The whole network
 
-[The fleet's page](../docs/operate/fleet.md#capacity) has the runs. 467 machines could not be started, so 325 validators shared eight-core machines. The earlier fleet had other machines, so its failure at 400,000/s is no controlled comparison.
+[The fleet's page](earlier-fleet-figures.md#capacity) has the runs. 467 machines could not be started, so 325 validators shared eight-core machines. The earlier fleet had other machines, so its failure at 400,000/s is no controlled comparison.
 
 We had given most gateways two cores, which left no room for steal time. In two runs one such gateway trailed by a median of 1.1 and 1.3 s. Its results kept arriving, so it never timed out, and it kept its turn in every client's batches and
 credit requests. The first violation of each run was a credit on that shard. In 4edd273 a gateway whose latency exceeds twice another's by 250 ms gets only probes: 50 of 150 transfers before, and fewer than 8 after, in the SDK's test.

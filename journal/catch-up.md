@@ -5,7 +5,7 @@
 At 100,000 transfers/s, a validator that had been away for 60 s or had lost its disk never caught up ([before](data-path.md#catching-up-the-archive-and-the-audit)). A restarted shard kept transfers waiting for 8.4 s, checkpoints
 took twice the block log's writes, and the audit ran on one goroutine.
 
-Unless stated, figures are single runs on a 32-core AMD EPYC machine without AVX-512, with four cores per node and the data on a tmpfs. The final ones are in [Performance](../docs/performance.md#ten-times-the-accounts).
+Unless stated, figures are single runs on a 32-core AMD EPYC machine without AVX-512, with four cores per node and the data on a tmpfs. The final ones are in [Performance](earlier-figures.md#ten-times-the-accounts).
 
 ## Limits
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Paged state, the archive and account controls had landed without a timing at saturation. Five targets were also open: 1.4 times the rate of 1753165, three times the rate with four cores,
-a large firm's 60,000/s, 85% of the capacity under overload, and a validator's peak memory. [Performance](../docs/performance.md#one-machine) has the final figures.
+a large firm's 60,000/s, 85% of the capacity under overload, and a validator's peak memory. [Performance](earlier-figures.md#one-machine) has the final figures.
 
 ## Method
 

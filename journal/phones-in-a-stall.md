@@ -204,7 +204,7 @@ Each of 23 mutations that disable one new rule failed a test.
 
 ## Stall proofs on separate machines
 
-[Two runs of 4edd273](../docs/operate/fleet.md#phones-in-a-stall) show that the stall itself now fits: a gateway accepted 121 to 128 connections per second from the stall's tenth second on, which is one per phone.
+[Two runs of 4edd273](earlier-fleet-figures.md#phones-in-a-stall) show that the stall itself now fits: a gateway accepted 121 to 128 connections per second from the stall's tenth second on, which is one per phone.
 The recovery does not. For four to eight seconds the two shards settled 3,000 to 8,000 per second, and then the connections took over. These are consecutive samples of 4 s on one first-tier gateway, from 1 s before the quorum's return:
 
 | Sample | New connections until the next sample | Refused so far | Tunnel's share of the machine |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-One shard should settle 1.25 times what 1753165 does, and two shards with a third crossing 85% of that each. We sampled every machine at saturation at f0fa579; [Performance](../docs/performance.md#roofline) has the budget. No function took over 8% of a machine. The samples and logs showed this instead:
+One shard should settle 1.25 times what 1753165 does, and two shards with a third crossing 85% of that each. We sampled every machine at saturation at f0fa579; [Performance](earlier-figures.md#roofline) has the budget. No function took over 8% of a machine. The samples and logs showed this instead:
 
 - The leader had no idle time, and the average machine had 21%. The leader proposed 19 blocks of about 5,000 transfers a second, because it proposes only what it has verified.
 - In one of two shards, 6 of 25 validators imported most blocks instead of voting for them. Two of them had been 22% and 34% idle at a higher rate in one shard. Trailing validators download blocks and then snapshots while they still decode every batch, and they set the peak memory.

@@ -4,7 +4,7 @@ The main job is 400 validators in 16 shards at 25,000 transfers/s, a third of th
 32-core virtual machine** (Zen 3 without AVX-512, one disk, otherwise idle). The nodes are of commit **3628e0f**, which has none of the later fixes.
 
 **The full size does not fit that machine.** All 496 nodes ran, but settled 3,358 of the 25,000 offered per second, and violated `LIVENESS` and `ISOLATION`. That column measures the
-machine. The others each keep one side of the job: whole committees, all 16 regions at the whole rate, or a core for each validator. [Results on separate machines](../docs/operate/fleet.md) has the whole network, for older commits.
+machine. The others each keep one side of the job: whole committees, all 16 regions at the whole rate, or a core for each validator. [Results on separate machines](earlier-fleet-figures.md) has the whole network, for older commits.
 
 Figures are measured unless they are in *italics*, which are computed. Times are in ms. Each column is one run, and [the other runs](#all-runs) follow.
 
