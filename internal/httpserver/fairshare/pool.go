@@ -21,7 +21,8 @@ type Pool struct {
 	mutex        sync.Mutex
 	usage        int64
 	holders      map[Source]*holder
-	byUsage      *btree.BTreeG[*holder]
+	byUsage      *btree.BTreeG[*holder] // Only a full pool reads it, so selectVictim applies the changes of staleHolders.
+	staleHolders []*holder
 	idleLeases   list.List // Longest idle first.
 	nextHolderID uint64
 }
@@ -30,6 +31,10 @@ type Pool struct {
 type holder struct {
 	id    uint64
 	usage int64
+	// indexedUsage is its key in byUsage, or 0 if it is not in there. staleIndex is its index in staleHolders if isStale.
+	indexedUsage int64
+	staleIndex   int
+	isStale      bool
 	// Both lists hold *Lease values, oldest first.
 	idleLeases, busyLeases list.List
 }
@@ -49,7 +54,9 @@ type Lease struct {
 
 // NewPool returns an empty pool. idleUnit is the idle time that a well-behaved lease rarely exceeds.
 func NewPool(capacity int64, idleUnit time.Duration) *Pool {
-	isSmaller := func(a, b *holder) bool { return cmp.Or(cmp.Compare(a.usage, b.usage), cmp.Compare(a.id, b.id)) < 0 }
+	isSmaller := func(a, b *holder) bool {
+		return cmp.Or(cmp.Compare(a.indexedUsage, b.indexedUsage), cmp.Compare(a.id, b.id)) < 0
+	}
 	return &Pool{
 		capacity: capacity, idleUnit: idleUnit, holders: map[Source]*holder{},
 		byUsage: btree.NewBTreeGOptions(isSmaller, btree.Options{NoLocks: true}),
@@ -155,6 +162,7 @@ func (l *Lease) Release() bool {
 
 // selectVictim compares the longest idle lease with one of the largest source: its longest idle or else its newest.
 func (p *Pool) selectVictim(now time.Time) (victim *Lease, weightedUsage float64) {
+	p.updateIndex()
 	largest, _ := p.byUsage.Max()
 	for _, element := range []*list.Element{cmp.Or(largest.idleLeases.Front(), largest.busyLeases.Back()), p.idleLeases.Front()} {
 		if element == nil {
@@ -182,13 +190,36 @@ func (p *Pool) findHolder(source Source) *holder {
 
 func (l *Lease) setSize(size int64) {
 	p, growth := l.pool, size-l.size
-	p.byUsage.Delete(l.holder)
 	l.size = size
 	p.usage += growth
-	if l.holder.usage += growth; l.holder.usage > 0 {
-		p.byUsage.Set(l.holder)
-	} else {
+	if l.holder.usage += growth; !l.holder.isStale {
+		l.holder.isStale, l.holder.staleIndex = true, len(p.staleHolders)
+		p.staleHolders = append(p.staleHolders, l.holder)
+	}
+	if l.holder.usage == 0 {
 		delete(p.holders, l.source)
+		p.unindexHolder(l.holder)
+	}
+}
+
+// unindexHolder removes stale from staleHolders and byUsage.
+func (p *Pool) unindexHolder(stale *holder) {
+	lastIndex := len(p.staleHolders) - 1
+	last := p.staleHolders[lastIndex]
+	p.staleHolders[stale.staleIndex], last.staleIndex = last, stale.staleIndex
+	p.staleHolders[lastIndex] = nil
+	if p.staleHolders = p.staleHolders[:lastIndex]; stale.indexedUsage > 0 {
+		p.byUsage.Delete(stale)
+	}
+	stale.isStale, stale.indexedUsage = false, 0
+}
+
+func (p *Pool) updateIndex() {
+	for len(p.staleHolders) > 0 {
+		stale := p.staleHolders[0]
+		p.unindexHolder(stale)
+		stale.indexedUsage = stale.usage
+		p.byUsage.Set(stale)
 	}
 }
 
