@@ -46,8 +46,9 @@ Allocating all nodes in page order was a mistake: the first blocks then touched 
 ## What stands in the way
 
 **A whole shard** on one Zen 3 machine, at ca518e4e: summaries 0.7 s, reading 1.3 s, replay 0.65 s and the first view 0.4 s. That is 8 core-seconds with 76% of the cores busy, and no function but hashing has a tenth of it.
-The first certificate came after 3.0 s instead of 2.3 s, so this design trades it for the backlog. The shard then settled 110,000/s for 1.5 s and 150,000/s afterwards. In the order of arrival the longest wait would be about
+The first certificate came after 3.0 s instead of 2.3 s, so this design delays it. The shard then settled 110,000/s for 1.5 s and 150,000/s afterwards. In the order of arrival the longest wait would be about
 4.5 s with the downtime, and it was 7.2 s. Why the oldest transfers are not first was not traced.
+Two runs of b97d60be certified after 2.99 and 2.79 s, with longest waits of 8.2 and 6.3 s. So the longest wait of this case has not measurably improved on the earlier 8.2 s.
 
 **One node** has recovered after 2.3 to 5.8 s on separate Zen 4 machines that lost under 1% of their time, and after 23 s or more on the three that lost 40 to 55% (2526e2cf, one run). The opening and the hashing are
 about 12 core-seconds. Verifying a page's link hashes only when they are used would save a quarter of the hashing, and was not built.
