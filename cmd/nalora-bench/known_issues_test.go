@@ -67,8 +67,7 @@ func TestLongKnownIssueEmptyDiskWithLargeGenesis(t *testing.T) {
 }
 
 func TestLongKnownIssueRestartOfALargeShard(t *testing.T) {
-	// The backlog leaves LIVENESS undecided. The bound is its 3 s, and the downtime of 1 s.
-	assert.Less(knownissue.ExpectFailure(t), runScenarioFile(t, "national-restart").SameShard.Max, report.Number(4000))
+	expectViolation(t, runScenarioFile(t, "national-restart"), "LIVENESS")
 }
 
 // After the epoch change a client needs a source and two witnesses. The other shards' gateways have not seen the closing header.
