@@ -73,6 +73,11 @@ The bound there was raised to 4 s. No seed had failed it since the probes' pings
 | Thirteen from 8abca4c to 7cb66c2, on one machine | 13,200, and 880 long ones | 8003557, the simulator's own fault |
 | 103b9f9, on 23 machines | 33,178 | 20000613, with every copy destroyed |
 | e8a21bb | 5,000 | None |
+| 3628e0f | 20,000 | One violated `LIVENESS`. [That bug](bugs/snapshot-skips-the-restart-marker.md) is fixed. |
+| e0e732a | 9,724 | None |
+| 9e8474d | 8,455 | Three, each by [a check that exceeded its promise](slow-members.md#the-members-own-input) |
+
+The goal of 100,000 seeds has not been run on any of these commits.
 
 One of the 23 machines had not exited 30 s after its interrupt. All its 1,100 candidate seeds end, but a long one took 87 s on a busy machine.
 
