@@ -227,3 +227,14 @@ A longer wait for a request that is still held would also lengthen the delay tha
 - Released phones poll every 7 to 14 s, so once all gateways are full, the handshakes grow linearly with the stall.
 - While over two thirds of the stake is down, no gateway can tell a stall from being cut off, and phones hedge as before.
 - Stall proofs have not run with all faults of `combined-committees.toml`.
+
+## Runs of version 5
+
+The first two rows are of eee1e630 or its successor on 16 cores of a shared AMD EPYC machine, and the others of 79231921 on 32 cores of their own. Times count from the quorum's return.
+
+| Scenario | Waiting transfers | Outcome |
+| --- | --- | --- |
+| `stall-phones.toml`: 50 s, two one-core gateways | 25,000 | Every promise held in three runs, and the last result came within 1.7 s. Of three runs of 667204a4 on a disturbed host, one violated `LIVENESS` with 4.9 s. |
+| The same with three gateways and epochs of 30 s | 25,000 | In two runs 99% verified within 2.5 s, and the last after 3.2 s. Four and five waits left `LIVENESS` undecided. |
+| `stall-epoch.toml`: returning wallets at three one-core gateways | 101,000 | In one run all verified, half after 5.4 s and the last after 6.7 s. |
+| `combined-committees.toml`: 90 s past an epoch's end, with two gateways restarted | 180,000, a tenth from phones | In one run, the first certificate came after 2.1 s and the last result after 23 s. The load was saturated, so `LIVENESS` was undecided. |

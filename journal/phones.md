@@ -188,3 +188,22 @@ The hedge cannot be much later: with a quarter of the gateways paused, 5% of the
 ## A limit of the benchmark
 
 The load process allowed one phone per eight file descriptors, or 1,988 phones. On a loaded machine `phones-small.toml` reached that limit and fell 8 s behind its schedule. It now limits connections instead.
+
+## Gateways per shard
+
+The figures below are of commit 18ee244 and its immediate predecessors, from `scenarios/phones-shard.toml`, in which phones send 91% of the transfers from four addresses, with default limits. Validators and gateways ran on shared one-core AMD EPYC virtual machines,
+whose network tunnels take a quarter of the core at this load. Each run lasted 10 to 30 s. Two shards had 12 validators each and 100 ms between them, and a third of the transfers crossed.
+
+| Shards × gateways | Transfers per second | Condition | Phones' p99 in ms, for each run | Gateway machines' mean load |
+| --- | --- | --- | --- | --- |
+| 1 × 16 | 1,560 | | 270, 282, 260 | 41% |
+| 1 × 16 | 1,560 | Four gateways killed for 9 of 12 s, one of them in the first tier | 1,232 | |
+| 1 × 16 | 1,560 | The same four paused | 1,306 | |
+| 1 × 16 | 3,120 | | 656, 719 | 59 to 63% |
+| 1 × 8 | 1,560 | | 404, 706 | 57 to 66% |
+| 1 × 8 | 3,120 | Beyond capacity: 2,313 per second settle | | 100% |
+| 2 × 8 | 1,560 | | 232, 238, 239; across shards 512, 489, 483 | 44% |
+| 2 × 8 | 1,560 | Phones' round trips of 300 ms | 1,142, 1,133, 1,133; across shards 1,399, 1,403, 1,385. A fourth run, beside another benchmark, had 1,658 and 1,868. | 44% |
+| 2 × 8 | 3,120 | | 548; across shards 776 | 69% |
+
+At 170 payments per second per gateway the p99 stays within 1 s, without a reserve. The peak of 25,000 transfers per second, with 91% from phones on HTTPS, needs about 15 gateways for each of 16 shards.
