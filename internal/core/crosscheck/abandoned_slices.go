@@ -136,7 +136,9 @@ func (c *Checker) serveRevocation(requester peer.ID, order *ceremony.Order) {
 	hasContinued := order.Shard != c.shard && c.hasExecuted(record)
 	isOutlived := record.isOutlivedBy(c.config.Chain.Tip())
 	c.runForPeer(requester, func() {
-		if hasContinued || isOutlived || (order.Shard == c.shard && record.isBypassedBy(c.readLastHeader(order.Epoch))) {
+		// The tip is no longer below the order's view once the shard has adopted that view.
+		if hasContinued || isOutlived || (order.Shard == c.shard &&
+			(record.isBypassedBy(c.readLastHeader(order.Epoch)) || record.isOutlivedBy(c.readLastHeader(order.Epoch+1)))) {
 			c.sendMessage(requester, &message{revokedOrderHash: &record.hash})
 		}
 	}, func() {})

@@ -143,4 +143,16 @@ func TestOrderThatWasUsedBeforeVersion4IsRevoked(t *testing.T) {
 		f.Reference.AppendTransactions()
 		f.AdvanceToTip()
 	}
+
+	// The shard adopts the order's view in its next epoch. A shard that lags still needs the closing header below that view.
+	f.Reference.CloseEpoch()
+	f.AdvanceToTip()
+	require.NoError(t, f.Import(f.Reference.AppendTransactions().Block))
+	vote = f.Reference.CertifyTip().Certificate.Vote
+	vote.View = record.view
+	require.NoError(t, f.Finalize(f.Now, new(f.Reference.Network.SignVote(vote, &f.GetCommitted().Committee.Document))))
+	clear(f.sentMessages)
+	f.checker.serveRevocation(gatewayID, order)
+	f.RunJobs()
+	require.NotNil(t, f.sentMessages[gatewayID])
 }
