@@ -173,4 +173,5 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Requests, refunds, webhooks and proofs without a ledger change](requests-and-refunds.md)
 - [Authorizations: holds, mandates and hash locks](authorizations.md), and [their review](authorizations-review.md)
 - [Review of the restore, the off-site gateway and the catch-up](review-of-restore-and-catch-up.md)
+- [Review of the restart counter](review-of-restart-counter.md)
 - [Flaky tests of version 5](flaky-tests-of-version-5.md)

@@ -14,6 +14,8 @@ import (
 // A block whose certificate is below the view of a restart ceremony is on the shard's branch only if it is an ancestor of the
 // first block after that ceremony.
 
+var errEpochNotReached = errors.New("the archive does not yet reach its epoch; repeat the command later")
+
 // restart is a ceremony that the archive lists.
 type restart struct {
 	coldstore.Restart
@@ -34,7 +36,7 @@ func (r *restart) skipsView(view uint64) bool {
 func (r *restorer) listRestarts() error {
 	listed, err := r.recovery.ListRestarts()
 	for _, claimed := range listed {
-		r.restarts = append(r.restarts, &restart{Restart: claimed, err: errors.New("the restored chain does not reach its epoch")})
+		r.restarts = append(r.restarts, &restart{Restart: claimed, err: errEpochNotReached})
 	}
 	for _, claimed := range listed {
 		if committee, err := r.Chain.ReadCommittee(claimed.Epoch); err == nil {

@@ -168,6 +168,10 @@ var scenarioMutations = map[[2]string]mutation{
 		name: "order confirmed before its execution", path: "internal/core/crosscheck/executed_orders.go",
 		original: "committed.Registry.GetExecutedOrder(record.Shard).Hash == record.hash", replacement: "true",
 	},
+	{".", "TestLostNodeWithViewsAboveTheOrderCreatesNoMoney"}: {
+		name: "view of a stalled shard trusted", path: "internal/core/crosscheck/abandoned_slices.go",
+		original: "min(vote.View, getViewPosition(c.credited[vote.Shard]).view)", replacement: "vote.View",
+	},
 	{".", "TestOrderExceedsOneThatOnlyAnotherShardRemembers"}: {
 		name: "forgotten order not reported", path: "internal/core/crosscheck/checker.go",
 		original: "response.requesterOrder = known.Order", replacement: "",
