@@ -175,3 +175,4 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Review of the restore, the off-site gateway and the catch-up](review-of-restore-and-catch-up.md)
 - [Review of the restart counter](review-of-restart-counter.md)
 - [Flaky tests of version 5](flaky-tests-of-version-5.md)
+- [Review of attestations, the waiting table, the data path and freezes](attestation-and-data-path-review.md)

@@ -1,6 +1,6 @@
 # Review of attestations, the waiting table, the data path and freezes
 
-The reviewer wrote none of this code. The range is 1bb6b7fb to 436cfa23.
+The reviewer wrote none of this code, and read these four subjects at 436cfa23.
 
 ## Findings, all fixed
 
