@@ -70,6 +70,22 @@ Eight use 1.06 cores, at 43 ms. One gateway with eight cores took the whole load
 A client with 4,000 blocked streams on each of 400 connections ran a gateway of 1 GiB out of memory, also at 1bb6b7f. We suspected memory per connection, but the heap was steady until the handlers jumped from 7,000 to
 an estimated 60,000. The charge of a reset stream ends before its handler returns, and thousands of those waited for one mutex. Reading now pauses while more handlers run than all charges can cover. Two runs then peaked at 721 and 736 MiB.
 
+## Later hedges at a gateway that has confirmed
+
+On separate machines, hedges more than doubled the datagrams and handshakes of a national shard. A phone now waits 1.5 s instead of 0.7 s once its gateway has confirmed a datagram or completed the handshake.
+That is what a withholding gateway now costs it, of the 2 s that `SDK-LIVENESS` allows. Two in a row cost 3 s. A slower shard still gets hedges, after 1.5, 3, 6 and 12 s.
+
+| Shared and very busy, two pairs of runs | 0.7 s | 1.5 s |
+| --- | --- | --- |
+| `slow-gateway.toml`, p99, with a starved load process | 1,595 ms | **5,417 ms** |
+| The same with four load processes, none starved | 643 ms | 656 ms |
+| `phones-surge.toml`, settled per second, with starved load processes | 5,456 and 12,883 | 11,540 and 12,206 |
+
+These runs do not show a gain. The change rests on the counters of the separate machines.
+
+The same trace had a convoy on the mutex of the waiting table's pool. Its B-tree of usages is now updated only when the pool is full. `BenchmarkLeaseOfNewSource` went from 5.2 to 1.6 µs, and on eight threads from 6.2 to 3.2 µs.
+It is still one mutex.
+
 ## Changed tests
 
 | Test | Change |
@@ -80,3 +96,4 @@ an estimated 60,000. The charge of a reset stream ends before its handler return
 | `TestBacklogIsPacedAndDelaysNoNewPhone`, `TestBacklogKeepsTwoThirdsOfTheCoreBesideAnyNumberOfHandshakes` | Deleted with their queue. The table's workers yield after 64 results, which has no such test. |
 | `TestHeldRequestGetsTheChainAndItsTurnIfItsEpochHasClosed` | The delay follows from the requests that are still held, within one. |
 | `TestWatchEndsAfterTheNextBlockAndTheBacklog` | A lagging gateway replaces the case of the deleted pool. |
+| `TestSilenceOfOneGatewayBesideAnothersReplyCausesNoHandshake` | The hedge follows after 1.5 s instead of 0.7 s. |

@@ -222,9 +222,22 @@ func TestSilenceOfOneGatewayBesideAnothersReplyCausesNoHandshake(t *testing.T) {
 	f, first := startPhone(3, 3, 0)
 	first.HandleConfirmation(f.now)
 	second, delay := f.awaitAttempt()
-	require.Equal(t, Phone.stageTimeouts[StageWaiting], delay)
+	require.Equal(t, confirmedTimeout, delay)
 	third, _ := f.awaitAttempt()
 	require.True(t, second.IsUnanswered() && third.UsesDatagrams)
+}
+
+func TestOnlyACompletedHandshakePostponesTheHedgeOfAnHTTPSRequest(t *testing.T) {
+	for expected, stages := range map[time.Duration][]Stage{
+		700 * time.Millisecond: {StageWaiting}, 1500 * time.Millisecond: {StageHandshaking, StageWaiting},
+	} {
+		f, first := startPhone(3, 0, 0)
+		for _, stage := range stages {
+			first.HandleStage(f.now, stage)
+		}
+		_, delay := f.awaitAttempt()
+		require.Equal(t, expected, delay)
+	}
 }
 
 func TestUnansweredDatagramIsHedgedOverHTTPS(t *testing.T) {

@@ -12,6 +12,9 @@ const (
 	// overtakenTimeout replaces Profile.maxAge if another gateway has no backlog, so that the move cannot add to an overload of the
 	// shard. That must hold for overtakenDuration, because gateways do not deliver the first results after a gap at the same moment.
 	overtakenTimeout, overtakenDuration = 1500 * time.Millisecond, 500 * time.Millisecond
+	// confirmedTimeout replaces the timeout of StageWaiting at a gateway that has confirmed a datagram or completed the handshake.
+	// Earlier hedges multiply the load of a slow shard. It is below the 2 s that SDK-LIVENESS allows for a failover.
+	confirmedTimeout = 1500 * time.Millisecond
 	// overdueDelay is the time within which a shard with a quorum certifies a transfer.
 	overdueDelay = 3 * time.Second
 	// maxLifetime only frees dead connections. Each valid stall proof restarts it.
@@ -60,9 +63,12 @@ func (a *Attempt) recordProgress(now time.Time) {
 }
 
 func (a *Attempt) enterStage(now time.Time, stage Stage) {
+	isConfirmed := a.stage == StageHandshaking && stage == StageWaiting
 	a.stage, a.timeout, a.timerAt, a.roundTrip = stage, a.lane.profile.stageTimeouts[stage], now, a.lane.findRoundTrip()
 	if a.IsUnanswered() {
 		a.timeout = a.lane.profile.datagramTimeout
+	} else if isConfirmed {
+		a.timeout = confirmedTimeout
 	}
 	if stage >= a.lane.profile.sentStage {
 		a.recordSending(now)

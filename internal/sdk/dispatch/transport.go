@@ -36,7 +36,7 @@ func (a *Attempt) selectTransport(now time.Time) {
 // recordReply follows the first reply to the attempt's datagrams.
 func (a *Attempt) recordReply(now time.Time) {
 	l := a.lane
-	if a.timeout, a.route.hasReplied, l.repliedAt = l.profile.stageTimeouts[StageWaiting], true, now; l.firstReplyAt.IsZero() {
+	if a.timeout, a.route.hasReplied, l.repliedAt = confirmedTimeout, true, now; l.firstReplyAt.IsZero() {
 		l.firstReplyAt = now
 	}
 }
