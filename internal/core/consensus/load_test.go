@@ -73,7 +73,7 @@ func TestFirstBlockOfALoadedShardMayUseItsPartOfTheAllowance(t *testing.T) {
 	}
 }
 
-func TestFaultyLeadersOfALoadedShardLeaveAGracePeriodOfTheBound(t *testing.T) {
+func TestFaultyLeadersOfALoadedShardLeaveTwoGracePeriodsOfTheBound(t *testing.T) {
 	for _, stakes := range [][]uint64{equalStakes, slices.Repeat([]uint64{1}, 13), slices.Repeat([]uint64{1}, 4)} {
 		for _, delay := range []time.Duration{time.Millisecond, 10 * time.Millisecond} {
 			c := startDistantCluster(t, stakes, delay)
@@ -85,7 +85,7 @@ func TestFaultyLeadersOfALoadedShardLeaveAGracePeriodOfTheBound(t *testing.T) {
 			}
 			require.InDelta(t, 1, c.nodes[len(stakes)-1].engine.load.level, 0)
 			gap, _ := c.measureWorkGap(2 * livenessBound)
-			assert.Less(t, gap, livenessBound-gatewayAllowance-BaseGracePeriod, "%d members, delay %s", len(stakes), delay)
+			assert.Less(t, gap, livenessBound-gatewayAllowance-2*BaseGracePeriod, "%d members, delay %s", len(stakes), delay)
 		}
 	}
 }

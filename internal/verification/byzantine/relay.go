@@ -18,13 +18,17 @@ const (
 	maxPaddingEntries = 6500
 )
 
-// falseBroadcasts broadcasts unsigned slices that claim a position far beyond each source's outbox.
+// falseBroadcasts broadcasts unsigned slices that claim a position far beyond each source's outbox. It also announces that position,
+// which it cannot serve, and requests every channel from its beginning.
 type falseBroadcasts struct{}
 
 func (falseBroadcasts) sendFlood(n *Node) {
 	committed, message := n.config.GetCommitted(), &relay.Message{IsBroadcast: true}
+	var announcement, request []relay.ChannelProgress
 	for index, channel := range committed.Channels {
 		if source := protocol.ShardID(index); source != committed.Header.Shard {
+			announcement = append(announcement, relay.NewChannelProgress(source, relay.Position{Epoch: channel.PeerEpoch, Index: falseEntryIndex}))
+			request = append(request, relay.ChannelProgress{Source: source})
 			slice := protocol.Slice{FirstIndex: falseEntryIndex}
 			slice.Source.Header.Shard, slice.Source.Header.Epoch = source, channel.PeerEpoch
 			slice.Source.Certificate.Vote.Kind = protocol.VoteFinalize
@@ -33,6 +37,8 @@ func (falseBroadcasts) sendFlood(n *Node) {
 	}
 	if len(message.Offer) > 0 {
 		n.sendToHonestMembers(peer.TopicRelay, codec.Encode(message), 1)
+		n.sendToHonestMembers(peer.TopicRelay, codec.Encode(&relay.Message{Announcement: announcement}), 1)
+		n.sendToHonestMembers(peer.TopicRelay, codec.Encode(&relay.Message{Request: request}), 1)
 	}
 }
 
