@@ -176,3 +176,4 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Review of the restart counter](review-of-restart-counter.md)
 - [Flaky tests of version 5](flaky-tests-of-version-5.md)
 - [Review of attestations, the waiting table, the data path and freezes](attestation-and-data-path-review.md)
+- [Review of unverified pages, announced credits and the load allowance](review-of-lazy-hashing-pulls-and-the-load-allowance.md)
