@@ -27,7 +27,8 @@ func (falseBroadcasts) sendFlood(n *Node) {
 	var announcement, request []relay.ChannelProgress
 	for index, channel := range committed.Channels {
 		if source := protocol.ShardID(index); source != committed.Header.Shard {
-			announcement = append(announcement, relay.NewChannelProgress(source, relay.Position{Epoch: channel.PeerEpoch, Index: falseEntryIndex}))
+			falseEnd := relay.Position{Epoch: channel.PeerEpoch, Index: falseEntryIndex}
+			announcement = append(announcement, relay.NewChannelProgress(source, falseEnd))
 			request = append(request, relay.ChannelProgress{Source: source})
 			slice := protocol.Slice{FirstIndex: falseEntryIndex}
 			slice.Source.Header.Shard, slice.Source.Header.Epoch = source, channel.PeerEpoch
