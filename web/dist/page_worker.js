@@ -1,5 +1,5 @@
 "use strict";
-var define_ASSET_PATHS_default = ["dist/nalora-50cb35aa0c2a6d3a.wasm.xz", "dist/page-3SE2NPFM.js", "dist/page-DDTIUDC2.css"];
+var define_ASSET_PATHS_default = ["dist/nalora-7b2ea77c6b041228.wasm.xz", "dist/page-6R7OPAF3.js", "dist/page-DDTIUDC2.css"];
 const documentTimeoutMs = 4e3;
 const cachePrefix = "nalora-wallet ";
 const cacheName = cachePrefix + define_ASSET_PATHS_default.join(" ");
