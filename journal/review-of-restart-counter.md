@@ -16,6 +16,28 @@ Rejected for the first finding: other shards refuse an order below a stalled sha
 
 By reading only, nothing was found in the adoption of a view under deferred execution, in replaced union keys, in `liveInbox` and in the drain.
 
+## The open finding
+
+A second reading found no small fix. The finding needs no wrong clock: an order within 131 s of another one is ahead of the clock by its step.
+The table shows the blocks that the stalled shard added to reverted credits, in one seed.
+
+| The forgotten order | fc9d777 | 18f2bebe |
+| --- | --- | --- |
+| Is the first, with correct clocks | 0 | 0 |
+| Follows another after 13 s, with correct clocks | 0 | 164 |
+| Is from a time when all clocks were an hour ahead | 0 | 11 |
+
+With `--above-counter`, both known issues' scenarios add none. These options were judged by reading, and none was built:
+
+| Option | Why it does not suffice |
+| --- | --- |
+| No consent while the counter is ahead of the clock | A stored future order supersedes lower ones, so it blocks every later ceremony again. An exception for one step above a stored order lets the second row through. |
+| The same, and validators neither store nor send their own order until then | A future order that has taken effect still blocks, and the third row stays. Each ceremony of a series waits up to 131 s. |
+| The counter is the clock whenever that exceeds the highest known counter | It fixes only the second row, and gives up the distance of 65,536 terms that `IsRestartBetween` needs. |
+| A stored record of each inbox proof | It should fix all rows. But `serveRevocation` also takes a higher counter for the order's execution, `IsAbandoned` accepts the source's own forgotten views, and a returning node still halts its shard. |
+
+The cause is that a higher view is taken for a later branch. A complete fix probably needs orders that name their predecessor's hash, and a model in which every shard can forget one.
+
 ## Changed checks
 
 | Change | Verdict |

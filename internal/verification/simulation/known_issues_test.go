@@ -3,7 +3,6 @@
 package simulation
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -59,36 +58,14 @@ func TestKnownIssueCeremonyMissesUnknownNode(t *testing.T) {
 	assert.Nil(knownissue.ExpectFailure(t), s.violation)
 }
 
-// Both shards return to snapshots from before a ceremony whose counter is ahead of the clock, so the next order has a lower one. The
-// lost validator and a lagging one hold a third of complete vote logs, so their shard resumes without a ceremony.
+// The forgotten order's writer had a clock that was an hour ahead.
 func TestKnownIssueForgottenOrderAheadOfTheClock(t *testing.T) {
-	s := startQuietWorld(t, 18, 24*time.Hour)
-	s.branches = newBranchRecord(len(s.shards))
-	destination := s.shards[1]
-	lagging, lost := destination.validators[2], destination.validators[3]
-	restored := slices.Concat(s.validators, s.gateways, destination.validators[:2], destination.gateways)
-	backUpHosts(s.validators...)
-	restoreDisks(s.validators...)
-	s.RunFor(5 * time.Second)
-	reconnectLagging := s.disconnectHosts(lagging)
-	s.RunFor(100 * time.Millisecond)
-	backUpHosts(restored...)
-	s.startCeremonyWithTimeError(time.Hour, nil)
-	s.RunFor(6 * time.Second)
-	reconnectLost := s.disconnectHosts(lost)
-	for _, h := range s.validators {
-		h.restartOrder = nil
-	}
-	restoreDisks(restored...)
-	lagging.restartProcess(time.Second)
-	reconnectLagging()
-	s.RunFor(5 * time.Second)
-	require.Greater(t, lost.getChannel(s.id).Inbox.Size, s.validators[0].getChannel(destination.id).Outbox.Size)
-	height, lostHeight := s.validators[0].getHeight(), lost.getHeight()
-	s.startCeremony(destination.id)
-	s.RunFor(4 * time.Second)
-	require.Greater(t, s.validators[0].getHeight(), height)
-	reconnectLost()
-	s.RunFor(10 * time.Second)
-	assert.LessOrEqual(knownissue.ExpectFailure(t), lagging.getHeight(), lostHeight, "the shard continues with reverted credits")
+	addedCount := countBlocksAfterForgottenOrder(t, startQuietWorld(t, 18, 24*time.Hour), time.Hour, false)
+	assert.Zero(knownissue.ExpectFailure(t), addedCount, "the shard continues with reverted credits")
+}
+
+// All clocks are correct. The forgotten order is one step above the preceding one, and so is the next.
+func TestKnownIssueForgottenOrderAfterARecentCeremony(t *testing.T) {
+	addedCount := countBlocksAfterForgottenOrder(t, startWorldAfterCeremony(t), 0, false)
+	assert.Zero(knownissue.ExpectFailure(t), addedCount, "the shard continues with reverted credits")
 }
