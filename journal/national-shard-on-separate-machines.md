@@ -103,3 +103,25 @@ At 41c679e9 on Zen 4, one run of 20 s each. The gateways lost 11 to 16% of their
 ## Ten minutes
 
 Question, written before the run: does `national-shard.toml` keep its p99 within 1 s in every 10 s, over several checkpoints? Its seven nodes write 700 MB/s, which one disk does not sustain, so each gets its own machine.
+
+**The run failed, at f504f910.** It had a disk budget of 7.5 GiB, and the gateways' machines lost 26% of their time, one of them 48%. The benchmark gives each host an archive of its own, so each gateway built every object itself, which took over a third of its CPU time.
+The gateways reached their budgets and refused transfers. The slowest trailed by up to 82 s, installed a snapshot, and then lacked blocks that only the other hosts' archives had. The two load processes of the wallets fell millions of transfers behind,
+and were lost. The validators were 78% idle, and their longest gap was 1.1 s. The firms' p50 was 562 ms, and their p99 3 s. A valid run needs one archive for all hosts, and quiet gateways.
+
+A first attempt was stopped after a minute, because a load process needs 195 s to sign 23 million transfers.
+
+## The fifth series
+
+Question, written before the run: do later hedges (697ccf12) let the shard hold half of the phones? They lengthen a failover, so they stay only if they do better than the same build without them.
+
+18f2bebe ran alternately with and without them, for 20 s on Zen 4. The gateways lost 7 to 10% of their time, less than in the fourth series. Every transfer settled in all four runs.
+
+| | With | Without | With | Without |
+| --- | --- | --- | --- | --- |
+| Settled per second, of 117,000 | 114,246 | 92,159 | 113,099 | 114,388 |
+| Same shard, p50 / p99 | 405 / 3,070 | 1,901 / 10,783 | **282 / 780** | 327 / 1,948 |
+| Across shards | 709 / 3,028 | 1,482 / 11,028 | **580 / 1,265** | 687 / 1,876 |
+| A gateway's machine: idle, %; packets received per second | 34; 23,761 | 18; 40,355 | 40; 18,868 | 40; 20,298 |
+| `LIVENESS` | Undecided | Undecided | Held | Undecided |
+
+They did better in both pairs, so they stay. The later pair was better with either build, and two pairs are few. The full mix was not run on this build.
