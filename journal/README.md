@@ -25,6 +25,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Votes clock the leader, and the leader clocks the gateways](self-clocking.md)
 - [Slow members](slow-members.md)
 - [Overload that looks like a faulty leader](load-allowance.md)
+- [A fence beside a crashed member](fence-beside-a-crashed-member.md)
 - [Review of the stored vote, early execution and activation](stored-vote-review.md)
 - [Staking rules that the design left open](staking.md)
 - [Relay: subscriptions by the destination's leaders](relay.md)

@@ -15,11 +15,14 @@ type failureDetector struct {
 	// resumedAt is the end of the last pause or disconnection of this process, during which it could not hear running members.
 	resumedAt time.Time
 	heardAt   time.Time // The arrival of the newest message of any member.
+	// fencePingedAt is the time of the newest ping that a fenced member has triggered.
+	fencePingedAt time.Time
 }
 
 type link struct {
 	watchedAt time.Time // Messages have been expected since then.
 	heardAt   time.Time // The arrival of the newest message, whatever its epoch, or zero.
+	pingedAt  time.Time // The first ping broadcast since heardAt, or zero.
 	roundTrip time.Duration
 	// retestTime, unless zero, is the PingTime of a ping that tests whether the round trip has really grown.
 	retestTime uint64
@@ -38,7 +41,15 @@ func (d *failureDetector) watchMembers(now time.Time, ids []peer.ID) {
 
 func (d *failureDetector) recordMessage(now time.Time, from peer.ID) {
 	if sender := d.links[from]; sender != nil {
-		sender.heardAt, d.heardAt = now, now
+		sender.heardAt, sender.pingedAt, d.heardAt = now, time.Time{}, now
+	}
+}
+
+func (d *failureDetector) recordPing(now time.Time) {
+	for _, member := range d.links {
+		if member.pingedAt.IsZero() {
+			member.pingedAt = now
+		}
 	}
 }
 
@@ -82,15 +93,27 @@ func (e *Engine) isOnline(now time.Time, memberIndex int) bool {
 		(now.Before(e.getSilenceDeadline(memberIndex)) && !e.offenders.IsIgnored(now, e.epoch.members[memberIndex].id))
 }
 
-// sendHeartbeat broadcasts a ping when one is due. Between pings, a leader broadcasts its status unless another
-// broadcast has carried it recently.
+// hasMissedPing reports whether the member at memberIndex has sent nothing for a leader's silence timeout after a ping.
+func (e *Engine) hasMissedPing(now time.Time, memberIndex int) bool {
+	pingedAt := e.detector.links[e.epoch.members[memberIndex].id].pingedAt
+	return memberIndex != e.epoch.selfIndex && !pingedAt.IsZero() &&
+		e.pollDeadline(now, peer.PickLatest(pingedAt, e.detector.resumedAt).Add(e.timing.getSilenceTimeout(leaderHeartbeatInterval)))
+}
+
+// sendHeartbeat broadcasts a ping when one is due. Beside a fenced member, a view that lasts periodicInterval makes one due, at most once
+// per pingInterval; see sumActiveStake. Between pings, a leader broadcasts its status unless another broadcast has carried it recently.
 func (e *Engine) sendHeartbeat(now time.Time) {
 	epoch := e.epoch
 	if !epoch.isMember() {
 		return
 	}
+	if now.Sub(e.detector.fencePingedAt) >= pingInterval && e.hasFencedMember(now) &&
+		e.pollDeadline(now, epoch.round.enteredAt.Add(periodicInterval)) {
+		e.detector.fencePingedAt, e.nextPingAt = now, now
+	}
 	if e.pollDeadline(now, e.nextPingAt) {
 		e.nextPingAt = now.Add(pingInterval)
+		e.detector.recordPing(now)
 		e.broadcastMessage(now, &Message{PingTime: e.getPingTime(now)})
 	}
 	if e.sendsHeartbeats(epoch.selfIndex) && e.pollDeadline(now, epoch.broadcastAt.Add(leaderHeartbeatInterval)) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/protocol"
 )
@@ -26,4 +27,38 @@ func TestResponderThatDelaysItsVotesDelaysARecoveryOnlyOnce(t *testing.T) {
 	c.startNodes(c.nodes[2:]...)
 	c.requireStall(activeReplyTimeout / 2)
 	assert.Less(t, c.requireBlocks(1, livenessBound), activeReplyTimeout)
+}
+
+// Node 4 is no leader, so it counts as online for 5 s after its crash. The quorum then needs the restarted node 0.
+func TestCrashedMemberDelaysTheFenceOfANeededOneByOneSilenceTimeout(t *testing.T) {
+	for _, downtime := range []time.Duration{0, leaderHeartbeatInterval, IdleInterval, pingInterval} {
+		c := startTestCluster(t, []uint64{20, 20, 20, 20, 20})
+		c.establishLeader(c.nodes[1])
+		c.RunFor(pingInterval)
+		require.False(t, c.nodes[1].engine.epoch.isLeader(4))
+		c.killNodes(c.nodes[4])
+		c.RunFor(downtime)
+		c.startNodes(c.nodes[0])
+		gap, _ := c.measureWorkGap(livenessBound)
+		assert.Less(t, gap, timing{}.getSilenceTimeout(leaderHeartbeatInterval)+minTermTimeout, "downtime=%s", downtime)
+	}
+}
+
+// Node 0 reports a fence that never ends, and the quorum needs every other node.
+func TestFalseFenceEndsNoTermWhileAQuorumRespondsToPings(t *testing.T) {
+	c := startTestCluster(t, []uint64{25, 25, 25, 25})
+	c.establishLeader(c.nodes[1])
+	c.nodes[0].withholdsVotes = true
+	c.nodes[0].modifyMessage = func(message *Message) { message.Sender.FirstActiveView = GetFirstView(1000) }
+	c.delayMessages(func(_, _ *testNode, message *Message) time.Duration {
+		if message.Pong != nil {
+			return 2 * leaderHeartbeatInterval
+		}
+		return 0
+	})
+	expectedTerm := c.nodes[1].getTerm()
+	c.RunFor(2 * livenessBound)
+	c.requireBlocks(1, livenessBound)
+	require.True(t, c.nodes[1].engine.hasFencedMember(c.getTime()))
+	assert.Equal(t, expectedTerm, c.nodes[1].getTerm())
 }

@@ -1,0 +1,12 @@
+# A fence beside a crashed member
+
+**Problem.** Seed 207 at fc2aa88d certified nothing for over 3 s. One of five equal members was down, and another restarted, so the quorum needed it to pass its fence.
+The crashed member was no leader and counted as online for 5 s. The others therefore saw an active quorum, and the fence's two terms took 0.6 s and 0.8 s, of which 0.47 s was the reserve.
+The round trip then rose to 230 ms. The restarted member timed out alone in the third term, which the others kept for 1.2 s. The load allowance added about 0.15 s in all.
+
+**Chosen.** While a member is fenced, one that leaves a ping unanswered for a leader's silence timeout is not active. With that rule enabled only from the restart on, the seed's gap is 0.58 s.
+In the directed test it falls from 1,135 ms to at most 634 ms.
+
+- **Rejected: a ping every 0.5 s beside a fenced member.** A false fence then raised the messages per block to 293, above the test's limit of 216. An immediate ping once per 2 s gave 221. The ping now also waits for a view of 125 ms.
+- **Not tried: the rule without a fenced member.** It would withdraw the reserve from a needed member that is paused for over 0.5 s. A faulty member that reports a false fence can now do that.
+- **Unchanged:** a term that only a crashed member could complete, because another has timed out alone, still lasts until its timeout.
