@@ -22,7 +22,7 @@ reasons, the measurements and the open work.
 
 ## Measurements
 
-All on the shared machine at a load average of 100 to 200, with reserved cores. None is from the bench box.
+All on the shared machine at a load average of 100 to 200, with reserved cores. None is from a quiet machine.
 
 | Benchmark | Plain transfers | Holds and captures |
 | --- | --- | --- |
