@@ -127,7 +127,10 @@ func TestHedgedBatchesDoNotReturnToSubmit(t *testing.T) {
 		connected, recorder, slow := n.newClient(client.Options{}), &resultRecorder{}, n.shards[0].gateways[0]
 		submitSteadily(t, n, connected, recorder, 1, 100)
 		submitCount := slow.submitCount.Load()
-		for round := range uint64(4) { // The others deliver a batch first, so its exchange is replaced.
+		// The others deliver a batch first, so its exchange is replaced. That needs a censored nonce to reach it, which some rounds miss.
+		const minRoundCount, maxRoundCount = 4, 40
+		var round uint64
+		for ; round < minRoundCount || round < maxRoundCount && slow.exchangeCount.Load() == 1; round++ {
 			nonce := 101 + 400*round
 			for index := range uint64(6) {
 				slow.fault.Store(&gatewayFault{censoredNonce: nonce + index, exchangeDelay: 400 * time.Millisecond})
@@ -135,7 +138,7 @@ func TestHedgedBatchesDoNotReturnToSubmit(t *testing.T) {
 			}
 			submitSteadily(t, n, connected, recorder, nonce+6, 394)
 		}
-		require.Equal(t, map[client.Status]int{client.StatusSettled: 1700}, recorder.awaitResults(t))
+		require.Equal(t, map[client.Status]int{client.StatusSettled: 100 + 400*int(round)}, recorder.awaitResults(t))
 		require.Greater(t, slow.exchangeCount.Load(), int64(1))
 		require.Equal(t, submitCount, slow.submitCount.Load())
 	})
