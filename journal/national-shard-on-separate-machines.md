@@ -125,3 +125,7 @@ Question, written before the run: do later hedges (697ccf12) let the shard hold 
 | `LIVENESS` | Undecided | Undecided | Held | Undecided |
 
 They did better in both pairs, so they stay. The later pair was better with either build, and two pairs are few. The full mix was not run on this build.
+
+## The sixth series
+
+Question, written before the run: does the full mix hold with the later hedges, and which functions take a gateway's time then? The cluster is that of the fifth series.
