@@ -129,3 +129,14 @@ They did better in both pairs, so they stay. The later pair was better with eith
 ## The sixth series
 
 Question, written before the run: does the full mix hold with the later hedges, and which functions take a gateway's time then? The cluster is that of the fifth series.
+
+At 9a2fd93f on Zen 4, one run of 20 s each, with profiles. No machine lost over 10% under a pure CPU load beforehand, but the gateways lost 17 and 19% during the runs.
+
+| | The clients' mix | A hot account, forwards and 9% phones |
+| --- | --- | --- |
+| Settled per second, of those offered | **33,435** of 117,000 | 171,841 of 176,000 |
+| p50 / p99 within the shard; across shards | Collapsed in the first second | 320 / 2,084; 583 / 2,081 |
+| A gateway's machine, %: computing / network / outside / stolen / idle | 49 / 4 / 17 / 17 / 10 | 36 / 3 / 12 / 19 / 27 |
+| Its packets received, and MB sent, per second | 52,692; 69 | 21,484; 182 |
+
+Later hedges alone do not save the full mix. Of a gateway's CPU time, the collector and allocations took 22%, serving 18% and TLS 17%. None of 38,954 forwards was rejected.
