@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"strings"
 	"time"
@@ -76,6 +77,7 @@ func (t *Transport) openLink(ctx context.Context, buffered *socket, secured *tls
 	opened := &link{
 		transport: t, key: channelKey{remote.id, linkClass}, remote: remote, isInbound: dialedID == nil,
 		socket: buffered, secured: secured, openedAt: now, queued: make(chan struct{}, 1),
+		idleTimeout: minIdleTimeout + rand.N(maxIdleTimeout-minIdleTimeout),
 	}
 	opened.version = t.getLinkVersion(secured.ConnectionState().NegotiatedProtocol)
 	if t.config.InjectLatency {

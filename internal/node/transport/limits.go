@@ -58,11 +58,12 @@ const (
 	maxRedialInterval         = 200 * time.Millisecond
 	maxPendingAge             = time.Second     // Of a message that waits for an unreachable peer.
 	admissionTimeout          = 2 * time.Second // For the directory to learn the sender of a bulk message.
-	idleTimeout               = time.Minute
+	minIdleTimeout            = 30 * time.Second
+	maxIdleTimeout            = time.Minute
 	unknownIdleTimeout        = 10 * time.Second
 	maintenanceInterval       = time.Second
 	errorLogInterval          = time.Second
 )
 
-// keepAlive probes only the connections that outlive idleTimeout without traffic.
-var keepAlive = net.KeepAliveConfig{Enable: true, Idle: idleTimeout + 5*maintenanceInterval, Interval: 5 * time.Second, Count: 3}
+// keepAlive probes only the connections that outlive maxIdleTimeout without traffic.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: maxIdleTimeout + 5*maintenanceInterval, Interval: 5 * time.Second, Count: 3}

@@ -127,9 +127,29 @@ func TestOnlyKeptLinksSurviveTheIdleTimeout(t *testing.T) {
 	acceptor.receiveMessage(t)
 	dialer.mutex.Lock()
 	defer dialer.mutex.Unlock()
-	dialer.closeIdleLinks(time.Now().Add(2 * idleTimeout))
+	dialer.closeIdleLinks(time.Now().Add(2 * maxIdleTimeout))
 	require.Empty(t, dialer.ensureChannel(channelKey{acceptor.self, classControl}).links)
 	require.Len(t, dialer.channels[channelKey{acceptor.self, classBulk}].links, 1)
+}
+
+func TestLinksThatOpenTogetherHaveDifferentIdleTimeouts(t *testing.T) {
+	dialer, acceptor := startPair(t)
+	for _, topic := range []peer.Topic{peer.TopicConsensus, peer.TopicRelay} {
+		dialer.sendText(acceptor, topic, "message")
+		acceptor.receiveMessage(t)
+	}
+	dialer.mutex.Lock()
+	defer dialer.mutex.Unlock()
+	control, bulk := dialer.channels[channelKey{acceptor.self, classControl}], dialer.channels[channelKey{acceptor.self, classBulk}]
+	usedAt, timeout := time.Now(), max(control.links[0].idleTimeout, bulk.links[0].idleTimeout)
+	control.links[0].usedAt.Store(usedAt.UnixNano())
+	bulk.links[0].usedAt.Store(usedAt.UnixNano())
+	dialer.closeIdleLinks(usedAt.Add(minIdleTimeout))
+	require.Equal(t, 2, len(control.links)+len(bulk.links))
+	dialer.closeIdleLinks(usedAt.Add(timeout))
+	require.Equal(t, 1, len(control.links)+len(bulk.links))
+	dialer.closeIdleLinks(usedAt.Add(maxIdleTimeout))
+	require.Zero(t, len(control.links)+len(bulk.links))
 }
 
 func TestUnknownPeerMayUseOnlyTheDirectoryTopic(t *testing.T) {
