@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/nalora/nalora/internal/config"
 	"github.com/nalora/nalora/internal/verification/benchmark"
 	"github.com/nalora/nalora/internal/verification/benchmark/host"
 	"github.com/nalora/nalora/internal/verification/benchmark/report"
@@ -18,8 +19,9 @@ import (
 // hostFlags are the flags of the commands that start processes.
 type hostFlags struct {
 	scenarioFlags
-	options  host.Options
-	profiles []string
+	options     host.Options
+	archivePath string
+	profiles    []string
 }
 
 func (f *hostFlags) register(command *cobra.Command) {
@@ -27,6 +29,7 @@ func (f *hostFlags) register(command *cobra.Command) {
 	addRequiredFlag(command, &f.options.OutputDirectory, "output", "`DIRECTORY` for the output files and the nodes' logs")
 	command.Flags().StringSliceVar(&f.profiles, "profile", nil,
 		"write CPU profiles of these `PROCESSES`, such as validator-0-1,gateway-0-0,load-0")
+	command.Flags().StringVar(&f.archivePath, "archive", "", "`FILE` with the [archive] table of this host's nodes")
 	command.Flags().BoolVar(&f.options.PinValidators, "pin", true, "pin each validator to its own cores if the machine has enough")
 }
 
@@ -54,6 +57,14 @@ func (f *hostFlags) completeOptions(command *cobra.Command) (err error) {
 		}
 		if err != nil {
 			return fmt.Errorf("the scenario's program: %w", err)
+		}
+	}
+	if f.archivePath != "" {
+		if f.archivePath, err = filepath.Abs(f.archivePath); err == nil {
+			f.options.Archive, err = config.ReadArchive(f.archivePath)
+		}
+		if err != nil {
+			return fmt.Errorf("--archive: %w", err)
 		}
 	}
 	f.options.Logger = newLogger(command)

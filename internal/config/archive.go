@@ -57,6 +57,24 @@ func (a *Archive) ListSecretPaths() []*string {
 	return slices.DeleteFunc(paths, func(path *string) bool { return *path == "" })
 }
 
+// ReadArchive reads a file that has only the table [archive] of a node's configuration.
+func ReadArchive(path string) (Archive, error) {
+	var file struct {
+		Archive Archive `toml:"archive"`
+	}
+	if err := configfile.DecodeFile(path, &file); err != nil {
+		return Archive{}, err
+	}
+	file.Archive.resolvePaths(path)
+	if len(file.Archive.Copies) == 0 {
+		return Archive{}, fmt.Errorf(`%s: key "archive.copies": has no entry, expected 1 to %d`, path, MaxArchiveCopies)
+	}
+	if err := file.Archive.validate(); err != nil {
+		return Archive{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return file.Archive, nil
+}
+
 func (a *Archive) resolvePaths(filePath string) { configfile.ResolvePaths(filePath, a.ListPaths()...) }
 
 func (a *Archive) validate() error {

@@ -33,7 +33,10 @@ const ClientsCommand = "clients"
 
 const (
 	statusInterval = time.Second
-	minLoadThreads = 3
+	// shutdownTimeout is how long a process still sends statuses after its input has ended, so that its host does not kill it
+	// while it ends millions of pending submissions and writes its record.
+	shutdownTimeout = 2 * time.Minute
+	minLoadThreads  = 3
 	// The bounds of clientJob.BallastBytes.
 	minBallastBytes, maxBallastBytes = 256 << 20, 2 << 30
 )
@@ -110,7 +113,10 @@ func ServeClients(ctx context.Context, input io.Reader, output io.Writer, logger
 			}
 		}
 	}()
-	go server.writeStatuses(ctx, json.NewEncoder(output))
+	statusContext, stopStatuses := context.WithCancel(context.Background())
+	defer stopStatuses()
+	context.AfterFunc(ctx, func() { time.AfterFunc(shutdownTimeout, stopStatuses) })
+	go server.writeStatuses(statusContext, json.NewEncoder(output))
 	issuer, err := authority.New(server.Scenario.Seed)
 	if err != nil {
 		return err

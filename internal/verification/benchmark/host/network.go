@@ -148,6 +148,9 @@ func (r *runner) assignEndpoint(node *devnet.Node) (_ devnet.Placement, err erro
 func (r *runner) configureNode(node *devnet.Node) {
 	node.LogPath = filepath.Join(r.OutputDirectory, logDirectoryName, node.Name+".log")
 	node.Config.DiskBudgetMiB = r.Scenario.Network.DiskBudgetMiB
+	if len(r.Archive.Copies) > 0 {
+		node.Config.Archive = r.Archive
+	}
 	node.Config.Testing.CommitLog = filepath.Join(r.JournalDirectory, node.Name+".commits")
 	if node.Role == devnet.RoleGateway { // All clients of a host share one address, also on IPv4 loopback.
 		node.Config.Gateway.UnlimitedNetworks = []netip.Prefix{netip.MustParsePrefix("::1/128")}
