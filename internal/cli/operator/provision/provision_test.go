@@ -207,3 +207,16 @@ func TestOnlyDirectGatewaysFollowValidators(t *testing.T) {
 	require.Contains(t, endpoints[1].Config.Followers, endpoints[5].NodeKey)
 	require.Contains(t, endpoints[0].Config.Seeds, config.Peer{NodeKey: endpoints[6].NodeKey, Address: "host6:1"})
 }
+
+func TestAllOfFourGatewaysFollowValidators(t *testing.T) {
+	var endpoints []provision.Endpoint
+	for index := range 5 {
+		settings, err := provision.NewNodeConfig(0, fmt.Sprintf("host%d:1", index))
+		require.NoError(t, err)
+		endpoints = append(endpoints, provision.Endpoint{NodeKey: protocol.PublicKey{byte(index)}, Config: settings, IsGateway: index > 0})
+	}
+	provision.LinkEndpoints(endpoints)
+	for _, endpoint := range endpoints {
+		require.Empty(t, endpoint.Config.Upstreams)
+	}
+}

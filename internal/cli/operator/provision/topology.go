@@ -5,8 +5,15 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// directGatewayCount is the number of a shard's gateways that follow validators. The others follow those.
-const directGatewayCount = 3
+// computeDirectCount returns how many of a shard's gatewayCount gateways follow validators. The others follow those. A single gateway
+// in the second tier would double the upload of its upstream, so it joins the first.
+func computeDirectCount(gatewayCount int) int {
+	const firstTierSize = 3
+	if gatewayCount <= firstTierSize+1 {
+		return gatewayCount
+	}
+	return firstTierSize
+}
 
 // Endpoint is a node as the other nodes' configurations see it.
 type Endpoint struct {
@@ -24,11 +31,17 @@ func (e *Endpoint) getPeer() config.Peer {
 // selectDirectGateways returns, by index of endpoints, whether it follows validators. A shard's first off-site gateway does.
 func selectDirectGateways(endpoints []Endpoint) []bool {
 	isDirect, counts := make([]bool, len(endpoints)), map[protocol.ShardID]int{}
+	gatewayCounts := map[protocol.ShardID]int{}
+	for _, endpoint := range endpoints {
+		if endpoint.IsGateway {
+			gatewayCounts[endpoint.Config.Shard]++
+		}
+	}
 	for _, isFirstPass := range []bool{true, false} {
 		for index, endpoint := range endpoints {
 			count := counts[endpoint.Config.Shard]
 			isDue := !isFirstPass || (endpoint.IsOffsite && count == 0)
-			if endpoint.IsGateway && !isDirect[index] && count < directGatewayCount && isDue {
+			if endpoint.IsGateway && !isDirect[index] && count < computeDirectCount(gatewayCounts[endpoint.Config.Shard]) && isDue {
 				isDirect[index], counts[endpoint.Config.Shard] = true, count+1
 			}
 		}
