@@ -97,7 +97,7 @@ func requireConsistentOutput(t *testing.T, directory string) *report.Report {
 func readReport(t *testing.T, directory string) (result *report.Report) {
 	text, err := os.ReadFile(filepath.Join(directory, report.JSONFile))
 	require.NoError(t, err)
-	require.NoError(t, json.Unmarshal(bytes.ReplaceAll(text, []byte("1e999"), []byte("1e300")), &result))
+	require.NoError(t, json.Unmarshal(text, &result))
 	return result
 }
 

@@ -36,6 +36,14 @@ func (a axis) computePosition(value Number) float64 {
 	return min(1, (transformed-a.minimum)/(a.maximum-a.minimum))
 }
 
+func (a axis) computeX(value Number) float64 {
+	return math.Round(a.computePosition(value)*plotWidth*10) / 10
+}
+
+func (a axis) computeY(value Number) float64 {
+	return math.Round((1-a.computePosition(value))*plotHeight*10) / 10
+}
+
 func (a axis) listTickValues() (values []Number) {
 	for value := a.minimum; value <= a.maximum; value += a.step {
 		if a.isLogarithmic {

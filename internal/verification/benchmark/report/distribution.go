@@ -1,6 +1,7 @@
 package report
 
 import (
+	"encoding/json"
 	"math"
 	"math/bits"
 	"slices"
@@ -14,12 +15,23 @@ import (
 // which JavaScript and Python read as infinity.
 type Number float64
 
+const infinityLiteral = "1e999"
+
 // MarshalJSON implements json.Marshaler.
 func (n Number) MarshalJSON() ([]byte, error) {
 	if math.IsInf(float64(n), 1) {
-		return []byte("1e999"), nil
+		return []byte(infinityLiteral), nil
 	}
 	return strconv.AppendFloat(nil, math.Round(float64(n)*1000)/1000, 'f', -1, 64), nil
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (n *Number) UnmarshalJSON(text []byte) error {
+	if string(text) == infinityLiteral {
+		*n = Number(math.Inf(1))
+		return nil
+	}
+	return json.Unmarshal(text, (*float64)(n))
 }
 
 func (n Number) String() string {

@@ -22,34 +22,44 @@ const (
 
 var lineColors = []string{"#0072b2", "#e69f00", "#009e73", "#cc79a7"}
 
-type series struct {
+type series[Point any] struct {
 	name     string
-	getValue func(*TimelinePoint) (value Number, isPresent bool)
+	getValue func(*Point) (value Number, isPresent bool)
+}
+
+var latencySeries = []series[Latencies]{
+	{"same shard p50", func(l *Latencies) (Number, bool) { return l.SameShard.P50, l.SameShard.Count > 0 }},
+	{"same shard p99", func(l *Latencies) (Number, bool) { return l.SameShard.P99, l.SameShard.Count > 0 }},
+	{"cross shard p50", func(l *Latencies) (Number, bool) { return l.CrossShard.P50, l.CrossShard.Count > 0 }},
+	{"cross shard p99", func(l *Latencies) (Number, bool) { return l.CrossShard.P99, l.CrossShard.Count > 0 }},
+}
+
+func listLatencySeries() (allSeries []series[TimelinePoint]) {
+	for _, current := range latencySeries {
+		getValue := func(p *TimelinePoint) (Number, bool) { return current.getValue(&p.Latencies) }
+		allSeries = append(allSeries, series[TimelinePoint]{current.name, getValue})
+	}
+	return allSeries
 }
 
 // plotDefinition selects what one plot shows of the timeline.
 type plotDefinition struct {
 	fileName, title string
 	isLogarithmic   bool
-	allSeries       []series
+	allSeries       []series[TimelinePoint]
 }
 
 var plotDefinitions = []plotDefinition{
-	{fileName: "throughput.svg", title: "Throughput (transfers/s)", allSeries: []series{
+	{fileName: "throughput.svg", title: "Throughput (transfers/s)", allSeries: []series[TimelinePoint]{
 		{"scheduled", func(p *TimelinePoint) (Number, bool) { return p.ScheduledPerSecond, true }},
 		{"settled", func(p *TimelinePoint) (Number, bool) { return p.SettledPerSecond, true }},
 	}},
-	{fileName: "latency.svg", title: "Latency by scheduled time (ms, logarithmic)", isLogarithmic: true, allSeries: []series{
-		{"same shard p50", func(p *TimelinePoint) (Number, bool) { return p.SameShard.P50, p.SameShard.Count > 0 }},
-		{"same shard p99", func(p *TimelinePoint) (Number, bool) { return p.SameShard.P99, p.SameShard.Count > 0 }},
-		{"cross shard p50", func(p *TimelinePoint) (Number, bool) { return p.CrossShard.P50, p.CrossShard.Count > 0 }},
-		{"cross shard p99", func(p *TimelinePoint) (Number, bool) { return p.CrossShard.P99, p.CrossShard.Count > 0 }},
-	}},
-	{fileName: "backlog.svg", title: "Backlog (transfers)", allSeries: []series{
+	{fileName: "latency.svg", title: "Latency by scheduled time (ms, logarithmic)", isLogarithmic: true, allSeries: listLatencySeries()},
+	{fileName: "backlog.svg", title: "Backlog (transfers)", allSeries: []series[TimelinePoint]{
 		{"without a final result", func(p *TimelinePoint) (Number, bool) { return Number(p.Pending), true }},
 		{"debited, not yet credited", func(p *TimelinePoint) (Number, bool) { return Number(p.HandoffBacklog), true }},
 	}},
-	{fileName: "memory.svg", title: "Largest resident memory (MiB)", allSeries: []series{
+	{fileName: "memory.svg", title: "Largest resident memory (MiB)", allSeries: []series[TimelinePoint]{
 		{"validator", func(p *TimelinePoint) (Number, bool) {
 			return toMebibytes(p.ValidatorMaxRSSBytes), p.ValidatorMaxRSSBytes > 0
 		}},
@@ -66,9 +76,15 @@ type tick struct {
 	Label    string
 }
 
+type position struct {
+	X, Y       float64
+	IsInfinite bool
+}
+
 type line struct {
 	Name, Color, Points string
 	LegendX             int
+	Dots                []position // Points that get a symbol.
 }
 
 // marker shades the duration of a fault or a wake-up.
@@ -82,6 +98,7 @@ type marker struct {
 type plot struct {
 	Title          string
 	XTicks, YTicks []tick
+	Limits         []tick // Dashed horizontal lines.
 	Lines          []line
 	Markers        []marker
 }
@@ -104,30 +121,38 @@ func (d *plotDefinition) buildYAxis(timeline []TimelinePoint) axis {
 func (d *plotDefinition) buildPlot(r *Report) plot {
 	xAxis := newLinearAxis(float64(r.Timeline[len(r.Timeline)-1].Time))
 	yAxis := d.buildYAxis(r.Timeline)
-	computeX := func(seconds Number) float64 { return math.Round(xAxis.computePosition(seconds)*plotWidth*10) / 10 }
-	computeY := func(value Number) float64 { return math.Round((1-yAxis.computePosition(value))*plotHeight*10) / 10 }
-	result := plot{Title: d.title, Markers: buildMarkers(r, computeX)}
-	for _, seconds := range xAxis.listTickValues() {
-		result.XTicks = append(result.XTicks, tick{computeX(seconds), fmt.Sprintf("%.0f s", float64(seconds))})
-	}
-	for _, value := range yAxis.listTickValues() {
-		result.YTicks = append(result.YTicks, tick{computeY(value), fmt.Sprintf("%.0f", float64(value))})
-	}
+	result := newPlot(d.title, xAxis, yAxis, "%.0f s")
+	result.Markers = buildMarkers(r, xAxis.computeX)
 	for seriesIndex, current := range d.allSeries {
-		var points []string
+		var positions []position
 		for index := range r.Timeline {
 			if value, isPresent := current.getValue(&r.Timeline[index]); isPresent {
-				points = append(points, fmt.Sprint(computeX(r.Timeline[index].Time), computeY(value)))
+				positions = append(positions, position{X: xAxis.computeX(r.Timeline[index].Time), Y: yAxis.computeY(value)})
 			}
 		}
-		result.Lines = append(result.Lines, line{
-			Name:    current.name,
-			Color:   lineColors[seriesIndex],
-			Points:  strings.Join(points, ","),
-			LegendX: seriesIndex * plotWidth / len(d.allSeries),
-		})
+		result.Lines = append(result.Lines, newLine(current.name, seriesIndex, len(d.allSeries), positions))
 	}
 	return result
+}
+
+func newPlot(title string, xAxis, yAxis axis, xLabelFormat string) plot {
+	result := plot{Title: title}
+	for _, value := range xAxis.listTickValues() {
+		result.XTicks = append(result.XTicks, tick{xAxis.computeX(value), fmt.Sprintf(xLabelFormat, float64(value))})
+	}
+	for _, value := range yAxis.listTickValues() {
+		result.YTicks = append(result.YTicks, tick{yAxis.computeY(value), fmt.Sprintf("%.0f", float64(value))})
+	}
+	return result
+}
+
+func newLine(name string, seriesIndex, seriesCount int, positions []position) line {
+	points := make([]string, len(positions))
+	for index, current := range positions {
+		points[index] = fmt.Sprint(current.X, current.Y)
+	}
+	legendX := seriesIndex * plotWidth / seriesCount
+	return line{Name: name, Color: lineColors[seriesIndex], Points: strings.Join(points, ","), LegendX: legendX}
 }
 
 func buildMarkers(r *Report, computeX func(seconds Number) float64) (markers []marker) {
