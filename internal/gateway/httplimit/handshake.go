@@ -11,8 +11,9 @@ const (
 	// overloadedWait is the wait of an overloaded client's handshakes. It is below the time after which a phone opens a second
 	// connection.
 	overloadedWait = 300 * time.Millisecond
-	// overloadDuration is how long a client stays overloaded after a handshake has timed out or was refused.
-	overloadDuration = time.Second
+	// overloadDuration is how long a client stays overloaded after a handshake has timed out or was refused. It exceeds the time in
+	// which the listener stops dropping its connection requests, whose crowd would otherwise count as a burst.
+	overloadDuration = 2 * time.Second
 	// waitSampleWeight is the part of a handshakeBacklog's averages that each handshake replaces.
 	waitSampleWeight = 1.0 / 16
 	// minAbandonedWait is the wait after which a client may have been served by another gateway.

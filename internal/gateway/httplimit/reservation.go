@@ -22,6 +22,7 @@ const refusalTimeout = 250 * time.Millisecond
 type reservation struct {
 	address       netip.Addr
 	meter         *meter
+	batches       *scheduler
 	source        fairshare.Source
 	controller    *http.ResponseController
 	header        http.Header

@@ -17,6 +17,7 @@ import (
 	"github.com/nalora/nalora/internal/gateway/apierror"
 	"github.com/nalora/nalora/internal/gateway/httplimit"
 	"github.com/nalora/nalora/internal/gateway/submission"
+	"github.com/nalora/nalora/internal/gateway/workqueue"
 )
 
 // minRequestWeight bounds the unfinished requests of one exchange at 1,024.
@@ -90,14 +91,14 @@ func (e *exchange) startRequest(ctx context.Context, request *api.ExchangeReques
 		}
 	}
 	defer release()
-	startWait := func(count int, isCharged bool, start func(submission.Options) (*submission.Request, error)) error {
-		options := e.numberElements(ctx, request, count, isCharged)
+	startWait := func(options submission.Options, count int, start func(submission.Options) (*submission.Request, error)) error {
 		waiting, err := start(options)
-		if errors.Is(err, apierror.ErrStopping) { // An error would also end the earlier requests.
+		if errors.Is(err, apierror.ErrStopping) || errors.Is(err, workqueue.ErrBusy) { // An error would also end the earlier requests.
 			refusal := e.service.errors.BuildRefusal(err)
 			for index := range uint32(count) {
 				refusal.Indexes = append(refusal.Indexes, index)
 			}
+			e.service.errors.CountRefusal(refusal.GetCode(), count)
 			return options.SendMessage([]*api.Refusal{refusal}, nil)
 		}
 		if err == nil {
@@ -106,11 +107,19 @@ func (e *exchange) startRequest(ctx context.Context, request *api.ExchangeReques
 		}
 		return err
 	}
-	submissions := e.service.submissions
 	if len(transactions) > 0 {
-		err = startWait(len(transactions), false, func(options submission.Options) (*submission.Request, error) {
-			return submissions.Submit(ctx, transactions, options)
-		})
+		options, needsTurn := e.numberElements(ctx, request, len(transactions), false), e.service.hasBacklog()
+		submit := func() error {
+			return startWait(options, len(transactions), func(options submission.Options) (*submission.Request, error) {
+				return e.service.submitBatch(ctx, transactions, options, needsTurn)
+			})
+		}
+		if needsTurn { // The stream is read meanwhile, so the timeout of each turn counts from the arrival of its request.
+			holderCount.Add(1)
+			e.waits.Go(func() error { defer release(); return submit() })
+		} else {
+			err = submit()
+		}
 	}
 	if err != nil || len(queries) == 0 {
 		return err
@@ -119,8 +128,9 @@ func (e *exchange) startRequest(ctx context.Context, request *api.ExchangeReques
 	if err != nil {
 		return err
 	}
-	return startWait(len(queries), true, func(options submission.Options) (*submission.Request, error) {
-		return submissions.WatchCredits(credits, options)
+	options := e.numberElements(ctx, request, len(queries), true)
+	return startWait(options, len(queries), func(options submission.Options) (*submission.Request, error) {
+		return e.service.submissions.WatchCredits(credits, options)
 	})
 }
 

@@ -3,6 +3,7 @@ package service
 import (
 	"io"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -112,4 +113,18 @@ func TestExchangeRefundsFinishedRequests(t *testing.T) {
 		require.NoError(t, stream.Send(request))
 		require.Equal(t, map[uint32]string{index: "MALFORMED"}, stream.receiveResponses(1))
 	}
+}
+
+func TestExchangeAdmitsRequestsBehindABacklog(t *testing.T) {
+	f := newFixture(t)
+	stream, first, second := f.openExchange(), f.signTransfer(1, 1), f.signTransfer(2, 1)
+	stream.sendTransactions(first)
+	require.Eventually(t, f.service.hasBacklog, testTimeout, time.Millisecond)
+	stream.sendTransactions(second, forgeSignature(f.signTransfer(3, 1)))
+	require.Equal(t, map[uint32]string{2: "INVALID_SIGNATURE"}, stream.receiveResponses(1))
+	require.NoError(t, stream.CloseRequest())
+	f.commitBatches(2)
+	require.Equal(t, map[uint32]string{0: first.ID.String(), 1: second.ID.String()}, stream.receiveResponses(2))
+	require.ErrorIs(t, stream.receiveError(), io.EOF)
+	require.Eventually(t, func() bool { return !f.service.hasBacklog() }, testTimeout, time.Millisecond)
 }

@@ -27,12 +27,12 @@ const (
 
 // Submit implements api.GatewayServiceHandler.
 func (s *Service) Submit(ctx context.Context, request *api.SubmitRequest, stream *connect.ServerStream[api.SubmitResponse]) error {
-	waiting, err := s.submissions.Submit(ctx, request.GetTransactions(), submission.Options{
+	waiting, err := s.submitBatch(ctx, request.GetTransactions(), submission.Options{
 		SkipsArchive: request.GetSkipArchive(),
 		SendMessage: func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
 			return stream.Send(&api.SubmitResponse{Refusals: refusals, Results: results})
 		},
-	})
+	}, s.hasBacklog())
 	if err != nil {
 		return err
 	}

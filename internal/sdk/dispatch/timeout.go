@@ -49,7 +49,11 @@ type progress struct {
 
 func (a *Attempt) recordProgress(now time.Time) {
 	l := a.lane
-	if a.resultAt.IsZero() && a.ownedCount > 0 {
+	if l.archive != nil && now.Sub(l.progressAt) > archive.stageTimeouts[StageConnecting] {
+		// The archive lane's timeouts since the previous result may be those of a stall, which say nothing about the archive.
+		l.archive.timeoutCount, l.archive.isSilent, l.archive.resumedAt = 0, false, now
+	}
+	if a.resultAt.IsZero() && a.ownedCount > 0 && (l.parent == nil || !a.startedAt.Before(l.resumedAt)) {
 		l.latency += (now.Sub(a.startedAt) - l.latency) / latencySmoothing
 	}
 	if l.isSilent {
