@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -61,4 +62,27 @@ func TestFalseFenceEndsNoTermWhileAQuorumRespondsToPings(t *testing.T) {
 	c.requireBlocks(1, livenessBound)
 	require.True(t, c.nodes[1].engine.hasFencedMember(c.getTime()))
 	assert.Equal(t, expectedTerm, c.nodes[1].getTerm())
+}
+
+// Node 0 reports a false fence and casts only nullify votes, so the quorum needs node 4, which is no leader and pauses repeatedly.
+func TestFalseFenceEndsTermsDuringOnlyOnePauseOfANeededMember(t *testing.T) {
+	const pauseDuration, pauseInterval = 700 * time.Millisecond, 1100 * time.Millisecond
+	countTerms := func(fenceDistance uint64) uint64 {
+		c := startTestCluster(t, []uint64{20, 20, 20, 20, 20})
+		c.fillShare = 1
+		c.establishLeader(c.nodes[1])
+		c.nodes[0].modifyMessage = func(message *Message) {
+			message.Sender.FirstActiveView = message.Sender.View + fenceDistance
+			message.Votes = slices.DeleteFunc(message.Votes, func(signed SignedVote) bool { return signed.Vote.Kind != protocol.VoteNullify })
+		}
+		c.repeatEvery(pauseInterval, func() { c.nodes[4].pausedUntil = c.Now() + pauseDuration })
+		c.RunFor(10 * time.Second)
+		firstTerm := c.nodes[1].getTerm()
+		c.measureWorkGap(20 * time.Second)
+		return c.nodes[1].getTerm() - firstTerm
+	}
+	expectedCount := countTerms(0)
+	for _, fenceDistance := range []uint64{TermLength, 1000 * TermLength} {
+		assert.Equal(t, expectedCount, countTerms(fenceDistance), "fenceDistance=%d", fenceDistance)
+	}
 }

@@ -58,7 +58,7 @@ func (e *Engine) getGrantedReserve() time.Duration {
 func (e *Engine) getOwnGrant() time.Duration {
 	epoch, reserve := e.epoch, &e.reserve
 	if lateAt := reserve.lateFinalizedAt; lateAt.After(epoch.termEnteredAt) && epoch.unfinalizedSince.Sub(lateAt) < livenessBound {
-		return e.limitGrant(e.getFullReserve())
+		return e.limitGrant(e.getFullReserve() - reserve.spentTime)
 	}
 	if !epoch.hasReachedHonestLeader() {
 		return 0
@@ -115,9 +115,14 @@ func (e *Engine) chargeReserve(now time.Time, hasTimedOut bool) {
 	if overrun := now.Sub(e.getBaseDeadline()) - e.timing.roundTrip; overrun > 0 && e.getGrantedReserve() > 0 {
 		epoch.getLeader().reserveView, epoch.getLeader().failedReserve = epoch.view, e.getGrantedReserve()
 		if e.reserve.spentTime += overrun; e.reserve.spentTime >= min(minTermTimeout, e.getFullReserve()/2) {
-			e.reserve.isUsed = true
-			e.renewReserve()
+			e.reserve.isUsed, epoch.failedStake = true, 0
+			// An honest leader can fail during a recovery, in a wait that livenessBound covers. Its use then counts against the next.
+			if epoch.termEnteredAt.Sub(e.reserve.limitedAt) >= recoveryAllowance {
+				e.renewReserve()
+			}
 		}
+	} else if epoch.hasReachedHonestLeader() && e.reserve.spentTime >= e.getFullReserve() {
+		e.renewReserve()
 	}
 	// Terms before the first timeout may have been skipped for a fence or a new epoch.
 	if hasTimedOut || (epoch.isLockedByTimeout && epoch.isLocked(epoch.view)) || epoch.failedStake > 0 {
@@ -128,7 +133,7 @@ func (e *Engine) chargeReserve(now time.Time, hasTimedOut bool) {
 // limitReserve runs when a member starts or returns, because its recovery may need the time.
 func (e *Engine) limitReserve(now time.Time) {
 	e.reserve.limitedAt = now
-	limitedReserve := timing{roundTrip: e.timing.roundTrip}.getLimitedReserve(e.epoch.maxTermCount)
+	limitedReserve := timing{roundTrip: e.timing.roundTrip}.getLimitedReserve(e.epoch.maxTermCount, e.getLoadAllowance())
 	e.reserve.spentTime = max(e.reserve.spentTime, e.getFullReserve()-limitedReserve)
 }
 

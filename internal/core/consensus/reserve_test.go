@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -113,12 +115,50 @@ func TestLimitedReserveExceedsItsMinimumOnlyBesideTheRecoveryAllowance(t *testin
 	for leaderCount := 1; leaderCount <= promisedLeaderCount; leaderCount++ {
 		for roundTrip := time.Duration(0); roundTrip <= promisedRoundTrip+promisedWriteLatency; roundTrip += time.Millisecond {
 			intervals := timing{roundTrip: roundTrip}
-			if limited := intervals.getLimitedReserve(leaderCount); limited > BaseGracePeriod {
-				assert.Less(t, intervals.computeWorstWait(leaderCount)+limited+recoveryAllowance+gatewayAllowance, livenessBound)
+			for _, loadAllowance := range []time.Duration{0, intervals.getMaxLoadAllowance(leaderCount)} {
+				if limited := intervals.getLimitedReserve(leaderCount, loadAllowance); limited > BaseGracePeriod {
+					assert.Less(t, intervals.computeWorstWait(leaderCount)+loadAllowance+limited+recoveryAllowance+gatewayAllowance, livenessBound)
+				}
 			}
 		}
 	}
-	assert.Greater(t, timing{roundTrip: 5 * time.Millisecond}.getLimitedReserve(5), 900*time.Millisecond)
+	assert.Greater(t, timing{roundTrip: 5 * time.Millisecond}.getLimitedReserve(5, 0), 900*time.Millisecond)
+}
+
+// The faulty members censor and withhold their votes, and the quorum needs the last node, which restarts and catches up for 400 ms.
+// An honest leader fails during that recovery, and a faulty one later takes what remains of the reserve.
+func TestRecoveryLoadAllowanceAndReserveAddUpToLessThanTheBound(t *testing.T) {
+	for _, test := range []struct {
+		memberCount, firstFaultyIndex int
+		roundTrip, downtime           time.Duration
+		fillShare                     float64
+	}{
+		{4, 2, promisedRoundTrip, time.Second, 0},
+		{4, 2, promisedRoundTrip, 2 * time.Second, 0.012},
+		{7, 3, 2 * time.Millisecond, 2500 * time.Millisecond, 0.012},
+		{7, 3, promisedRoundTrip, 2500 * time.Millisecond, 0.012},
+		{13, 1, 2 * time.Millisecond, 0, 1},
+		{16, 6, promisedRoundTrip, 2 * time.Second, 0},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			c := startDistantCluster(t, slices.Repeat([]uint64{1}, test.memberCount), test.roundTrip)
+			c.fillShare = test.fillShare
+			c.establishLeader(c.nodes[0])
+			c.RunFor(livenessBound)
+			leaderIndexes, restarted := c.nodes[0].engine.epoch.leaderIndexes, c.nodes[test.memberCount-1]
+			for offset := range (test.memberCount - 1) / 3 {
+				faulty := c.nodes[leaderIndexes[(test.firstFaultyIndex+offset)%len(leaderIndexes)]]
+				faulty.isCensoring, faulty.withholdsVotes = true, true
+			}
+			c.killNodes(restarted)
+			c.RunFor(test.downtime)
+			c.startNodes(restarted)
+			restarted.pausedUntil = c.Now() + 400*time.Millisecond
+			gap, _ := c.measureWorkGap(livenessBound + time.Second)
+			assert.Less(t, gap, livenessBound-gatewayAllowance)
+		})
+	}
 }
 
 // Each probe resets the back-off. The faulty leader before the honest ones gets the reserve only once.
