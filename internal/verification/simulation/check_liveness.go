@@ -16,7 +16,9 @@ const certificationLimit = 3 * time.Second
 type progressState struct {
 	committedAt time.Duration // Of the newest block.
 	// stalledAt is the last time at which the shard lacked a connected quorum.
-	stalledAt     time.Duration
+	stalledAt time.Duration
+	// interruptedAt is the last time at which its quorum needed a member whose download a fault had interrupted.
+	interruptedAt time.Duration
 	delayedUntil  time.Duration
 	isolatedUntil time.Duration
 	// targetHeight is what every node must reach: that of the newest block with a receipt or from the fault period.
@@ -55,7 +57,7 @@ func (s *shard) checkLiveness() {
 }
 
 // checkTransferWaits requires the gateway's response to each transfer within the bound, and then its credit on
-// another shard within the bound again.
+// another shard within the bound again. A gateway that is cut off has the bound from its reconnection.
 func (s *shard) checkTransferWaits() {
 	s.checkClientWaits()
 	s.progress.waits = slices.DeleteFunc(s.progress.waits, func(wait *transferWait) bool {
@@ -63,7 +65,7 @@ func (s *shard) checkTransferWaits() {
 		destination := s.shards[wait.submitted.Recipient.Shard]
 		switch {
 		case !wait.request.isResolved:
-			s.checkFact(TagLiveness, !s.isOverdue(wait.since),
+			s.checkFact(TagLiveness, !s.isOverdue(max(wait.since, wait.request.host.cutOffUntil)),
 				"shard %d has had a connected quorum for %s, but %s has waited since %s (debited=%t)",
 				s.id, s.computeBound(), wait.submitted.ID, wait.since, wait.submitted.isDebited)
 		case s.ledger.isFinal(wait.submitted):
@@ -92,10 +94,16 @@ func (s *shard) isOverdue(waitingSince time.Duration) bool {
 	return s.hasExceeded(s.computeBound(), waitingSince)
 }
 
-// hasExceeded reports whether one quorum has been healthy for the whole bound, all of it after waitingSince.
+// hasExceeded reports whether one quorum has been healthy for the whole bound and its catch-up time, all of it after waitingSince.
 func (s *shard) hasExceeded(bound, waitingSince time.Duration) bool {
-	since := s.Now() - bound
-	return since >= max(waitingSince, s.progress.stalledAt) && s.canCertify(since)
+	for since := s.Now() - bound; since >= max(waitingSince, s.progress.stalledAt) && s.canCertify(since); {
+		extendedSince := s.Now() - bound - s.sumCatchUpTime(since, since)
+		if extendedSince >= since {
+			return true
+		}
+		since = extendedSince
+	}
+	return false
 }
 
 // canCertify reports whether the members that have been healthy since that time are a quorum. Until one of them knows
@@ -130,8 +138,7 @@ func (s *shard) isOnline(committee *protocol.Committee, since time.Duration) boo
 	getMember := func(index int) *host { return s.hostsByID[committee.Directory.NodeKeys[index]][0] }
 	isHealthy := func(index int) bool { return getMember(index).isHealthy() && getMember(index).healthySince <= since }
 	lacksIntactDisk := func(index int) bool { return !isHealthy(index) || !getMember(index).disk.isIntact }
-	return hasQuorum(&committee.Document, isHealthy) && !hasQuorum(&committee.Document, lacksIntactDisk) &&
-		s.hasFastMajority(committee, since)
+	return hasQuorum(&committee.Document, isHealthy) && !hasQuorum(&committee.Document, lacksIntactDisk)
 }
 
 // needsToFollow reports whether h is entitled to the chain: the honest gateways, the members and the candidates.

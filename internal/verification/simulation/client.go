@@ -88,10 +88,10 @@ func (c *client) submitTransaction(transaction *protocol.Transaction) {
 	c.update(func(time.Time) { c.lane.AddTransfer(&dispatch.Transfer{Transaction: transaction, Owner: wait}) })
 }
 
-// checkClientWaits allows one failover beyond the bound, and as long again as a stall has lasted, because the hedges double.
+// checkClientWaits allows one failover beyond the bound, and as long again as a stall or a catch-up has lasted, because the hedges double.
 func (s *shard) checkClientWaits() {
 	for _, wait := range s.progress.clientWaits {
-		bound := s.computeBound() + failoverTimeout + max(0, s.progress.stalledAt-wait.since)
+		bound := s.computeBound() + failoverTimeout + max(0, s.progress.stalledAt-wait.since) + s.sumCatchUpTime(wait.since, s.Now())
 		s.checkFact(TagLiveness, !s.hasExceeded(bound, wait.since),
 			"shard %d has had a connected quorum for %s, but a client has waited for %s since %s",
 			s.id, bound, wait.transaction.ID, wait.since)

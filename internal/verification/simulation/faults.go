@@ -118,6 +118,7 @@ func (p *process) interruptDownload(source *host) {
 	if victim := drawElement(s.random, p.host, source); !victim.isGateway() && !victim.isRetired {
 		s.logEvent("fault on shard %d: the download of %s from %s is interrupted", s.id, p.host, source)
 		s.countEvent("fault interrupted_download")
+		p.host.hasInterruptedDownload = p.host.hasInterruptedDownload || victim == p.host
 		victim.cutPower(s.drawDowntime())
 	}
 }

@@ -1,10 +1,6 @@
 package simulation
 
-import (
-	"time"
-
-	"github.com/nalora/nalora/protocol"
-)
+import "time"
 
 const (
 	// One seed in slowRunInterval has slow members.
@@ -20,7 +16,11 @@ type slowState struct {
 	verificationDelay, executionDelay time.Duration
 	// recoveredAt is when its last slow job has ended.
 	recoveredAt time.Duration
+	// busyIntervals holds the times at which it had an unfinished slow job. They are disjoint and ascending.
+	busyIntervals []interval
 }
+
+type interval struct{ start, end time.Duration }
 
 // injectSlowMembers makes a random set of validators slow.
 func (s *shard) injectSlowMembers() {
@@ -32,25 +32,21 @@ func (s *shard) injectSlowMembers() {
 			h.slow.verificationDelay = drawDuration(s.random, 100*time.Millisecond, maxSlowVerification)
 			h.slow.executionDelay = drawDuration(s.random, 10*time.Millisecond, maxSlowExecution)
 			h.slow.recoveredAt = h.slow.until + maxSlowExecution
-			s.logEvent("fault on shard %d: %s is slow for %s: %+v", s.id, h, duration, h.slow)
+			s.logEvent("fault on shard %d: %s is slow for %s, with verificationDelay=%s and executionDelay=%s",
+				s.id, h, duration, h.slow.verificationDelay, h.slow.executionDelay)
 		}
 	}
 }
 
-// hasFastMajority reports whether the members that have been healthy and fast since that time hold over half of the stake. The
-// liveness promise covers slow members only beside those.
-func (s *shard) hasFastMajority(committee *protocol.Committee, since time.Duration) bool {
-	isFast := func(index int) bool {
-		h := s.hostsByID[committee.Directory.NodeKeys[index]][0]
-		return h.isHealthy() && max(h.healthySince, h.slow.recoveredAt) <= since
+// delayJob runs the job after delay, which is time that the host needs to catch up.
+func (p *process) delayJob(delay time.Duration, work func(), done func(now time.Time)) {
+	s, slow := p.host.shard, &p.host.slow
+	if last := len(slow.busyIntervals) - 1; last >= 0 && slow.busyIntervals[last].end >= s.Now() {
+		slow.busyIntervals[last].end = max(slow.busyIntervals[last].end, s.Now()+delay)
+	} else {
+		slow.busyIntervals = append(slow.busyIntervals, interval{s.Now(), s.Now() + delay})
 	}
-	var stake uint64
-	for index, member := range committee.Document.Members {
-		if isFast(index) {
-			stake += member.Stake
-		}
-	}
-	return stake > committee.Document.SumStake()/2
+	s.RunAfter(delay, func() { p.Go(work, done) })
 }
 
 // computeExecutor is the peer.Executor of a process for CPU-bound work.
@@ -62,7 +58,7 @@ func (e computeExecutor) Go(work func(), done func(now time.Time)) {
 	case p.core != nil:
 		p.core.runJob(threadCompute, work, done)
 	case s.Now() < slow.until:
-		s.RunAt(min(s.Now()+slow.verificationDelay, slow.until), func() { p.Go(work, done) })
+		p.delayJob(min(slow.verificationDelay, slow.until-s.Now()), work, done)
 	default:
 		p.Go(work, done)
 	}
@@ -78,7 +74,7 @@ func (e lowPriorityExecutor) Go(work func(), done func(now time.Time)) {
 		p.core.runJob(threadLowPriority, work, done)
 	case s.Now() < slow.until:
 		s.countEvent("slow job with a low priority")
-		s.RunAfter(slow.executionDelay/2, func() { p.Go(work, done) }) // A step has two jobs.
+		p.delayJob(slow.executionDelay/2, work, done) // A step has two jobs.
 	default:
 		p.Go(work, done)
 	}

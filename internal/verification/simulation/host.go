@@ -53,6 +53,9 @@ type host struct {
 	// impairmentCount counts the active faults under which no promise counts on this host.
 	impairmentCount int
 	healthySince    time.Duration
+	cutOffUntil     time.Duration
+	// hasInterruptedDownload lasts from a fault that restarts it in a download until it holds the shard's newest block.
+	hasInterruptedDownload bool
 	// bytesPerSecond limits what it sends and receives, unless it is zero. Its link is busy until linkFreeAt.
 	bytesPerSecond int
 	linkFreeAt     time.Duration

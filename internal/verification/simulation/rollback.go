@@ -128,6 +128,7 @@ func (s *shard) injectAbsentNode(order *ceremony.Order) {
 }
 
 func (s *shard) cutOffHost(h *host, duration time.Duration) {
+	h.cutOffUntil = max(h.cutOffUntil, s.Now()+duration)
 	s.network.addRule(duration, func(from, to *host) time.Duration {
 		if from == h || to == h {
 			return dropMessage
