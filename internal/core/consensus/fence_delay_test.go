@@ -73,7 +73,9 @@ func TestFalseFenceEndsTermsDuringOnlyOnePauseOfANeededMember(t *testing.T) {
 		c.establishLeader(c.nodes[1])
 		c.nodes[0].modifyMessage = func(message *Message) {
 			message.Sender.FirstActiveView = message.Sender.View + fenceDistance
-			message.Votes = slices.DeleteFunc(message.Votes, func(signed SignedVote) bool { return signed.Vote.Kind != protocol.VoteNullify })
+			message.Votes = slices.DeleteFunc(message.Votes, func(signed SignedVote) bool {
+				return signed.Vote.Kind != protocol.VoteNullify
+			})
 		}
 		c.repeatEvery(pauseInterval, func() { c.nodes[4].pausedUntil = c.Now() + pauseDuration })
 		c.RunFor(10 * time.Second)

@@ -117,7 +117,8 @@ func TestLimitedReserveExceedsItsMinimumOnlyBesideTheRecoveryAllowance(t *testin
 			intervals := timing{roundTrip: roundTrip}
 			for _, loadAllowance := range []time.Duration{0, intervals.getMaxLoadAllowance(leaderCount)} {
 				if limited := intervals.getLimitedReserve(leaderCount, loadAllowance); limited > BaseGracePeriod {
-					assert.Less(t, intervals.computeWorstWait(leaderCount)+loadAllowance+limited+recoveryAllowance+gatewayAllowance, livenessBound)
+					worstWait := intervals.computeWorstWait(leaderCount) + loadAllowance + limited + recoveryAllowance
+					assert.Less(t, worstWait+gatewayAllowance, livenessBound)
 				}
 			}
 		}

@@ -20,10 +20,11 @@ func (s *shard) sumCatchUpTime(since, healthySince time.Duration) (total time.Du
 	committee := s.getCommittee()
 	for index, member := range committee.Document.Members {
 		if h := s.hostsByID[committee.Directory.NodeKeys[index]][0]; h.isHealthy() && h.healthySince <= healthySince {
-			idleStake += int64(member.Stake)
+			stake := int64(member.Stake)
+			idleStake += stake
 			for _, busy := range h.slow.busyIntervals {
 				if busy.end > since {
-					changes = append(changes, change{max(busy.start, since), -int64(member.Stake)}, change{min(busy.end, s.Now()), int64(member.Stake)})
+					changes = append(changes, change{max(busy.start, since), -stake}, change{min(busy.end, s.Now()), stake})
 				}
 			}
 		}
