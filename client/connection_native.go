@@ -97,7 +97,7 @@ func (n *connection) sendThrough(roundTrip func(*http.Request) (*http.Response, 
 
 func (n *connection) sendRequest(ctx context.Context, request httpRequest) (*httpResponse, error) {
 	if request.reportStage != nil {
-		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		ctx = httptrace.WithClientTrace(context.WithValue(ctx, dialOwnerKey{}, ctx), &httptrace.ClientTrace{
 			TLSHandshakeStart: func() { request.reportStage(dispatch.StageHandshaking) },
 			GotConn:           func(httptrace.GotConnInfo) { request.reportStage(dispatch.StageWaiting) },
 		})

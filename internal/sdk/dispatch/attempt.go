@@ -132,6 +132,7 @@ func (a *Attempt) HandleConfirmation(now time.Time) {
 	if a.recordMessage(); a.isCurrent() && a.stage < StageWaiting {
 		if a.stage = StageWaiting; a.hasDatagrams {
 			a.recordReply(now)
+			a.cancelFallback(now)
 		}
 		a.recordSending(now)
 	}

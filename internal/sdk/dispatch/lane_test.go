@@ -247,6 +247,22 @@ func TestUnansweredDatagramIsHedgedOverHTTPS(t *testing.T) {
 	require.Equal(t, Phone.datagramTimeout, delay)
 }
 
+func TestLateConfirmationCancelsOnlyAHedgeThatHasNotStartedItsHandshake(t *testing.T) {
+	f, first := startPhone(3, 3, 0)
+	f.awaitAttempt()
+	first.HandleConfirmation(f.now)
+	require.Equal(t, []*Attempt{first}, f.open)
+	next, _ := f.awaitAttempt()
+	require.True(t, next.UsesDatagrams)
+	require.Equal(t, confirmedTimeout, f.now.Sub(first.startedAt))
+
+	f, first = startPhone(3, 3, 0)
+	hedge, _ := f.awaitAttempt()
+	hedge.HandleStage(f.now, StageHandshaking)
+	first.HandleConfirmation(f.now)
+	require.Equal(t, []*Attempt{first, hedge}, f.open)
+}
+
 func TestPhoneStartsAtTheGatewayWithTheBestHistory(t *testing.T) {
 	expected := []Gateway{
 		&mockGateway{hasTicket: true, history: History{Latency: lagMargin}},

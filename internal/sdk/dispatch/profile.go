@@ -47,7 +47,7 @@ var (
 	Phone = Profile{
 		stageTimeouts: [...]time.Duration{500 * time.Millisecond, 450 * time.Millisecond, 700 * time.Millisecond, 1500 * time.Millisecond},
 		maxTimeout:    30 * time.Second, maxRetryDelay: 500 * time.Millisecond, maxOverloadDelay: 5 * time.Second,
-		maxBatchTransfers: 1, maxRouteAttempts: 1, sentStage: StageWaiting, datagramTimeout: 300 * time.Millisecond,
+		maxBatchTransfers: 1, maxRouteAttempts: 1, sentStage: StageWaiting, datagramTimeout: 220 * time.Millisecond,
 	}
 	// Browser is Phone with fetch, which shows no stages.
 	Browser = Phone.derive(func(p *Profile) {

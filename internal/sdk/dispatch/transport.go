@@ -41,6 +41,20 @@ func (a *Attempt) recordReply(now time.Time) {
 	}
 }
 
+// cancelFallback takes the transfer back from a hedge over HTTPS that has not started its handshake, because the reply has shown that
+// the network does not block UDP.
+func (a *Attempt) cancelFallback(now time.Time) {
+	transfer := a.Transfers[0]
+	hedge := transfer.attempt
+	if hedge == nil || hedge.UsesDatagrams || hedge.stage != StageConnecting || !hedge.startedAt.After(a.startedAt) ||
+		now.Sub(a.startedAt) >= confirmedTimeout {
+		return
+	}
+	hedge.disownTransfer(transfer)
+	a.ownTransfer(transfer)
+	hedge.close(now)
+}
+
 // findHandshakeTime returns the time before which a gateway without a ticket gets no attempt, or the zero time.
 func (l *Lane) findHandshakeTime(now time.Time) (handshakeAt time.Time) {
 	if l.firstReplyAt.IsZero() && l.deferredAt.IsZero() ||
