@@ -114,6 +114,11 @@ func listReachableChanges(source ChainSource, trusted *StakeDocument, lastEpoch 
 	return changes, nil
 }
 
+// Trim returns a copy of t without the signatures that a quorum of document does not need. t must be valid under document.
+func (t *Certificate) Trim(document *StakeDocument) Certificate {
+	return trimCertificate(t, document, document)
+}
+
 // trimCertificate drops signatures, lightest member first, while the rest is a quorum of both documents.
 func trimCertificate(certificate *Certificate, trusted, signing *StakeDocument) Certificate {
 	type signer struct {

@@ -153,10 +153,11 @@ const (
 	StageFinal
 )
 
-// Reply is the content of one or more reply datagrams. A gateway sends one for each result, and for each repeated request.
+// Reply is the content of one or more reply datagrams. A gateway sends one for each result, and for each repeated request except the
+// first with HasResult and a valid AddressToken.
 type Reply struct {
 	Stage        Stage
-	Grant        Grant // It has no ticket in the refusal of an overloaded gateway, which must be cheap.
+	Grant        Grant // It has no ticket in a transfer's confirmation, in StageCredited, or in the refusal of an overloaded gateway.
 	AddressToken AddressToken
 	// NeedsToken asks the client to repeat its request with AddressToken, because the next Reply may be too large without it.
 	NeedsToken bool

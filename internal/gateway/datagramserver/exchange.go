@@ -67,11 +67,13 @@ func (e *exchange) handleRepeat(now time.Time, from path, request *datagram.Requ
 	if e.server.repeatedCount.Inc(); e.counter == 1 && !e.IsWatch() {
 		e.server.slowShare.addSample(true)
 	}
+	wasValidated := e.isValidated
 	e.acceptRequest(now, from, request)
 	switch e.PushDueNotice(); {
 	case e.IsFinished():
 	case e.debit == nil:
 		e.sendWaiting()
+	case e.hasResult && e.isValidated && !wasValidated: // The client expects no reply to its token.
 	case e.hasResult:
 		e.sendReply(datagram.Reply{Stage: datagram.StageWaiting})
 	default:
@@ -185,7 +187,11 @@ var packetBuffers = sync.Pool{New: func() any { return new(packetBuffer) }}
 // sendReply replaces a reply that exceeds allowedBytes by a request for the token. It requires the mutex.
 func (e *exchange) sendReply(reply datagram.Reply) {
 	now, s := time.Now(), e.server
-	reply.Grant, reply.AddressToken = s.issueGrant(e.session), s.tokens.computeToken(now, &e.id, e.path.remote)
+	isConfirmation := reply.Stage == datagram.StageWaiting && e.counter == 1 && !e.IsWatch()
+	if !isConfirmation && reply.Stage != datagram.StageCredited { // The result between them has the grant.
+		reply.Grant = s.issueGrant(e.session)
+	}
+	reply.AddressToken = s.tokens.computeToken(now, &e.id, e.path.remote)
 	reply.ListSequence, reply.Time = s.config.GetListSequence(), protocol.NewTimestamp(now)
 	if !e.isValidated && len(reply.Messages) > 0 {
 		// A credit is about as large as its debit, and a result after a stall can bring a chain.

@@ -120,9 +120,12 @@ func (r *reader) refuseExcess(turnDuration time.Duration, hasUnread bool) (hasEx
 
 func (r *reader) encodeRefusal() []byte {
 	delay := min(max(time.Duration(r.refusedCount/(r.startedCount+1)*float64(time.Second)), minRetryDelay), maxRetryDelay)
+	return encodeOverload("the gateway has no CPU time left for this address", delay)
+}
+
+func encodeOverload(text string, retryDelay time.Duration) []byte {
 	return codec.Encode(&single.Message{Refusal: &single.Refusal{
-		CodeNumber: uint64(api.RefusalCode_REFUSAL_CODE_OVERLOADED), Text: "the gateway has no CPU time left for this address",
-		RetryAfterMillis: uint64(delay.Milliseconds()),
+		CodeNumber: uint64(api.RefusalCode_REFUSAL_CODE_OVERLOADED), Text: text, RetryAfterMillis: uint64(retryDelay.Milliseconds()),
 	}})
 }
 
@@ -190,6 +193,10 @@ func (s *Server) startArrival(now time.Time, next *arrival) (isNew bool) {
 	candidate := &exchange{
 		server: s, key: computeExchangeKey(&next.id, &next.keys), id: next.id, replyKey: next.keys.Reply, session: next.session,
 	}
+	if s.shouldRedirect(next.Request) {
+		s.refuseArrival(now, next, lagRefusal)
+		return false
+	}
 	if next.Account != nil {
 		s.newCount.Inc()
 		candidate.acceptRequest(now, next.from, next.Request)
@@ -208,6 +215,15 @@ func (s *Server) startArrival(now time.Time, next *arrival) (isNew bool) {
 	candidate.acceptRequest(now, next.from, next.Request)
 	candidate.start(next.client, next.Request)
 	return true
+}
+
+var lagRefusal = encodeOverload("the gateway lags behind its shard", minRetryDelay)
+
+// shouldRedirect reports whether the client of request should first try another gateway. A transfer is redirected only once, so a
+// lag of all gateways, or a fast clock, costs it one round trip.
+func (s *Server) shouldRedirect(request *datagram.Request) bool {
+	return request.Transfer != nil && !request.IsDeferred && request.Counter == 1 && s.config.IsLagging() &&
+		s.config.Shard.GetStallProof() == nil
 }
 
 // refuseArrival sends the encoded single.Message refusal. A repeated request gets its usual reply instead, which costs no more.

@@ -55,6 +55,8 @@ type Config struct {
 	Errors      *apierror.Converter
 	Limiter     *httplimit.Limiter
 	Keyring     *ticket.Keyring
+	// IsLagging reports whether another gateway probably responds sooner.
+	IsLagging func() bool
 	// GetListSequence returns the sequence number of the gateway's gateway list.
 	GetListSequence func() uint64
 	// GetCertificate returns the TLS certificate of the API. It is nil behind a proxy that terminates TLS.

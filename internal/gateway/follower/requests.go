@@ -11,17 +11,21 @@ import (
 	"github.com/nalora/nalora/protocol"
 )
 
-// maxPostedTransactions bounds the transactions that wait for the loop, and so the time for which they can delay the next block.
+// maxPostedTransactions bounds the single and the batched transactions that wait for the loop, and so the time for which they can
+// delay the next block.
 const maxPostedTransactions = api.MaxRequestElements
 
 // Submit admits the transactions that are not nil, as pool.Pool.Add does. It fails only if ctx ends before the loop has capacity.
 func (f *Follower) Submit(ctx context.Context, target *subscription.Subscription, transactions []*protocol.Transaction) error {
-	count := int64(min(len(transactions), maxPostedTransactions))
-	if err := f.postedTransactions.Acquire(ctx, count); err != nil {
+	count, posted := int64(min(len(transactions), maxPostedTransactions)), f.postedTransactions
+	if count == 1 {
+		posted = f.postedSingles
+	}
+	if err := posted.Acquire(ctx, count); err != nil {
 		return err
 	}
 	f.config.Loop.Post(func(now time.Time) {
-		f.postedTransactions.Release(count)
+		posted.Release(count)
 		f.pool.Add(now, target, transactions)
 	})
 	return nil

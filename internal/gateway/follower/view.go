@@ -14,6 +14,9 @@ import (
 // retainedViews covers 20 s at the highest block rate.
 const retainedViews = 1024
 
+// maxLag is about twice the time from a proposal to its commit at a gateway of a saturated shard.
+const maxLag = 600 * time.Millisecond
+
 // View is the shard under one certified header. It is immutable.
 type View struct {
 	Tip       *protocol.CertifiedHeader
@@ -27,6 +30,14 @@ type View struct {
 
 // Replaced is closed once a newer view exists.
 func (v *View) Replaced() <-chan struct{} { return v.replaced }
+
+// newView trims the certificate of tip, unless its epoch has closed. With 25 members, a result then fits two datagrams.
+func newView(now time.Time, tip *protocol.CertifiedHeader, version *ledger.Version) *View {
+	if document := &version.Committee.Document; document.Epoch == tip.Header.Epoch {
+		tip = &protocol.CertifiedHeader{Header: tip.Header, Certificate: tip.Certificate.Trim(document)}
+	}
+	return &View{Tip: tip, Version: version, ArrivedAt: now}
+}
 
 // ProvePeerCommittee proves the stake document that the state records for the shard peer.
 func (v *View) ProvePeerCommittee(peer protocol.ShardID) *protocol.PeerCommitteeProof {
@@ -66,6 +77,12 @@ func (f *Follower) GetView() *View {
 		return views[len(views)-1]
 	}
 	return nil
+}
+
+// IsLagging reports whether the newest block arrived over maxLag after its time. A fast clock also causes that.
+func (f *Follower) IsLagging() bool {
+	view := f.GetView()
+	return view != nil && view.ArrivedAt.Sub(view.Tip.Header.Time.Time()) > maxLag
 }
 
 // ListViews returns the retained views above afterHeight, oldest first. The caller must not modify the list.

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -33,6 +34,8 @@ type datagramFixture struct {
 	*fixture
 	keyring *ticket.Keyring
 	port    int
+
+	isLagging atomic.Bool
 }
 
 func newDatagramFixture(t *testing.T, tableBytes int64, changes ...func(*ledgertest.Options)) *datagramFixture {
@@ -52,7 +55,7 @@ func serveDatagrams(inner *fixture, tableBytes int64) *datagramFixture {
 	server, err := datagramserver.Listen(f.ctx, ":0", datagramserver.Config{
 		Shard: f.service, Follower: f.service.config.Follower, Table: table, Submissions: f.service.submissions, Errors: f.service.errors,
 		Limiter: limiter, Keyring: f.keyring, GetListSequence: func() uint64 { return 7 }, CoreCount: 2,
-		Registerer: prometheus.NewRegistry(),
+		Registerer: prometheus.NewRegistry(), IsLagging: f.isLagging.Load,
 	})
 	require.NoError(t, err)
 	f.port = server.GetAddress().Port
@@ -249,6 +252,21 @@ func TestGatewayWithSlowResultsConfirmsEachRequestAtOnce(t *testing.T) {
 	}
 	p := f.newPhone(newTransferRequest(f.signTransfer(2, 1)))
 	p.requireWaiting()
+}
+
+func TestLaggingGatewayRefusesOnlyTheFirstAttemptOfATransfer(t *testing.T) {
+	f := newDatagramFixture(t, 1<<20)
+	f.isLagging.Store(true)
+	transfer := f.signTransfer(1, 1)
+	first := f.newPhone(newTransferRequest(transfer))
+	first.sendRequest()
+	_, messages := first.requireReply(datagram.StageFinal)
+	require.EqualValues(t, api.RefusalCode_REFUSAL_CODE_OVERLOADED, messages[0].Refusal.CodeNumber)
+	deferred := f.newPhone(newTransferRequest(transfer))
+	deferred.request.IsDeferred = true
+	deferred.sendRequest()
+	f.commitBatches(1)
+	require.Equal(t, transfer.ID, deferred.requireReceipt(datagram.StageFinal).TransactionID)
 }
 
 func TestOnlyARisingCounterOfTheSameKeyMovesThePush(t *testing.T) {

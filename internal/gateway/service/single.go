@@ -1,6 +1,7 @@
 package service
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -109,16 +110,19 @@ func (s *Service) serveCredits(ctx context.Context, request *single.CreditsReque
 		}))
 	}
 	var batch *submission.Request
-	writeMessages := s.submissions.SplitMessages(func(message *single.Message) error {
-		return single.WriteMessage(response.writer, message)
-	})
+	var frames bytes.Buffer // The response's own buffer would send a packet for every two or three messages.
+	writeMessages := s.submissions.SplitMessages(func(message *single.Message) error { return single.WriteMessage(&frames, message) })
 	batch, err = s.submissions.WatchCredits(credits, submission.Options{
 		HasSeparateProofs: true,
 		SendMessage: func(refusals []*api.Refusal, results []*api.ProvenReceipts) error {
 			if err := chargeMessage(ctx, len(results)); err != nil {
 				return err
 			}
-			if err := writeMessages(refusals, results); err != nil || batch.IsDone() {
+			if err := writeMessages(refusals, results); err != nil {
+				return err
+			}
+			_, err := frames.WriteTo(response.writer)
+			if frames = (bytes.Buffer{}); err != nil || batch.IsDone() {
 				return err
 			}
 			return http.NewResponseController(response.writer).Flush()

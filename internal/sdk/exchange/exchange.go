@@ -18,8 +18,9 @@ const (
 	resultDelay = 200 * time.Millisecond
 	// fragmentDelay is the time in which the rest of a reply arrives, unless it is lost.
 	fragmentDelay = 30 * time.Millisecond
-	// A request that the gateway has confirmed is repeated at doubling intervals, because the push of its result can be lost.
-	minPollInterval, maxPollInterval = 500 * time.Millisecond, 2 * time.Second
+	// A request that the gateway has confirmed is repeated at doubling intervals, because the push of its result can be lost. The first
+	// exceeds the time to a busy shard's credit, and its reply precedes the hedge.
+	minPollInterval, maxPollInterval = 800 * time.Millisecond, 2 * time.Second
 	// stalledPollInterval replaces them in a proven stall. With its jitter it stays below single.StallReportInterval.
 	stalledPollInterval = single.StallReportInterval * 2 / 3
 	// watchPollInterval is that of a watch. With its jitter and two losses it stays below datagram.MaxSilence.
@@ -51,6 +52,7 @@ type Exchange struct {
 	reportedAt      time.Time
 	stalledUntil    time.Time // The end of the newest verified stall report.
 	isPrompt        bool      // A reply has brought sendAt forward.
+	isTokenDue      bool      // The next request only echoes the token that a debit has asked for.
 	hasReply        bool
 	isDone          bool
 }
@@ -86,6 +88,9 @@ func (e *Exchange) Tick(now time.Time) ([]byte, error) {
 	}
 	if e.isPrompt {
 		e.promptCount++
+	}
+	if e.isTokenDue { // A gateway does not reply to it.
+		timeout, e.isTokenDue = e.roundTripTime+failover.AddJitter(minPollInterval), false
 	}
 	e.sendAt, e.sentToken, e.isPrompt = now.Add(timeout), e.request.AddressToken, false
 	e.unansweredCount++
@@ -129,7 +134,8 @@ func (e *Exchange) HandlePacket(now time.Time, packet []byte) (*datagram.Reply, 
 	isIncomplete := e.filterMessages(now, reply)
 	e.schedulePoll(now)
 	e.pollInterval = min(2*e.pollInterval, maxPollInterval)
-	if isIncomplete || reply.NeedsToken && reply.AddressToken != e.sentToken {
+	needsToken := reply.NeedsToken && reply.AddressToken != e.sentToken
+	if e.isTokenDue = needsToken && reply.Stage == datagram.StageDebited; isIncomplete || needsToken {
 		e.sendBy(now)
 	}
 	return reply, nil

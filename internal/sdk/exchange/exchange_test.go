@@ -93,6 +93,16 @@ func TestCreditThatOvertakesItsDebitCausesARepeat(t *testing.T) {
 	require.Empty(t, f.deliver(datagram.StageFinal, "repeated"))
 }
 
+func TestTokenThatADebitAsksForIsNotRepeatedBeforeThePoll(t *testing.T) {
+	f, token := newFixture(t), datagram.AddressToken{1}
+	_, err := f.HandlePacket(f.now, f.sealReply(datagram.Reply{Stage: datagram.StageDebited, NeedsToken: true, AddressToken: token})[0])
+	require.NoError(t, err)
+	sent := f.awaitRequest()
+	require.True(t, sent.delay == 0 && sent.HasResult && sent.AddressToken == token)
+	require.GreaterOrEqual(t, f.awaitRequest().delay, minPollInterval)
+	require.Less(t, f.awaitRequest().delay, minPollInterval)
+}
+
 func TestLostFragmentIsRequestedBeforeTheTimeout(t *testing.T) {
 	f := newFixture(t)
 	reply, err := f.HandlePacket(f.now, f.sealReply(datagram.Reply{Messages: [][]byte{make([]byte, datagram.PacketBytes)}})[0])
