@@ -140,3 +140,8 @@ At 9a2fd93f on Zen 4, one run of 20 s each, with profiles. No machine lost over 
 | Its packets received, and MB sent, per second | 52,692; 69 | 21,484; 182 |
 
 Later hedges alone do not save the full mix. Of a gateway's CPU time, the collector and allocations took 22%, serving 18% and TLS 17%. None of 38,954 forwards was rejected.
+
+## The seventh series
+
+Question, written before the run: with fewer packets per phone, four direct gateways and redirects from a lagging one (7d92279c), which share of phones holds? Does the gateways' tunnel lose packets because it waits for a core?
+The gateways get the four machines that lose least under a load of packets.
