@@ -151,12 +151,16 @@ check-upgrade:
 check-rolling-upgrade:
 	scripts/check-rolling-upgrade
 
-# A short pass of the independent checker, which a missed deadline does not fail, and then the checker's own test.
+# Two short passes of the independent checker, which a missed deadline does not fail, and then the checker's own test.
 check-promises: build
 	scripts/fetch-tools python3-cryptography
 	go build -o bin/ ./scripts/promise-check/sdkdriver
 	$(WITH_TOOLS) python3-cryptography -B scripts/promise-check/check_promises.py bin --safety-only --seed $(PROMISE_SEED) \
 		--only 'process_and_file_faults@*' --duration 30 --epoch-duration 6 --load 0.05 --sdk-driver bin/sdkdriver --sdk-load 0.2
+	go build -tags version6 -o bin/nalora-version6 ./cmd/nalora
+	$(WITH_TOOLS) python3-cryptography -B scripts/promise-check/check_promises.py bin --safety-only --seed $(PROMISE_SEED) \
+		--only kill_leader@0 pause_shard@1 kill_shard@2 --duration 10 --epoch-duration 3 --load 0.01 --sdk-driver bin/sdkdriver \
+		--sdk-load 0.15 --tls --upgrade-program bin/nalora-version6
 	$(WITH_TOOLS) python3-cryptography -B scripts/promise-check/doctor_record.py
 
 clean:

@@ -23,10 +23,12 @@ from control_workload import ControlWorkload
 from deployment import Deployment, add_arguments
 from key_workload import KeyWorkload
 from network import RECOVERY_TIMEOUT_S, RUN_ERRORS, SHARDS, Recorder
+from merchant_workload import MerchantWorkload
 from scenarios import DEFAULT_SCENARIOS, SCENARIOS, Injector, audit_nodes
 from sdk_workload import SdkWorkload
 from single_workload import SingleWorkload
 from staking_workload import run_staking_load
+from upgrade import Upgrade, send_pledge
 from wallet_check import check_wallet
 from workload import Workload
 
@@ -35,7 +37,7 @@ def select_scenarios(patterns: list[str]) -> list[str]:
     return [name for pattern in patterns for name in fnmatch.filter(SCENARIOS, pattern)]
 
 
-async def run_load(network: Deployment, workload: Workload, controls: list[ControlWorkload | AuthorizationWorkload],
+async def run_load(network: Deployment, workload: Workload, controls: tuple[ControlWorkload, AuthorizationWorkload],
                    sdk: SdkWorkload | None, names: list[str]) -> None:
     """Send load during the named scenarios, wait for its results, and stop every client."""
     options = network.options
@@ -49,10 +51,14 @@ async def run_load(network: Deployment, workload: Workload, controls: list[Contr
                   asyncio.create_task(run_staking_load(network))]
     if sdk:
         await sdk.start_driver(workload)
-        loads.append(asyncio.create_task(workload.generate_load(sdk.get_rates(), options.sdk_load)))
+        loads.append(asyncio.create_task(workload.generate_load(sdk.get_rates() + MerchantWorkload(sdk).get_rates(), options.sdk_load)))
+    if options.upgrade_program:
+        loads.append(asyncio.create_task(workload.generate_load([(4, lambda: send_pledge(workload, sdk.firms if sdk else []))], 1)))
     await asyncio.sleep(2)
-    await asyncio.gather(*(Injector(network, workload, shard, options.seed, options.boundary_share).run_scenarios(
-        [name for name in names if SCENARIOS[name][0] == shard], options.duration) for shard in SHARDS))
+    injectors = [Injector(network, workload, shard, options.seed, options.boundary_share) for shard in SHARDS]
+    await asyncio.gather(*(injector.run_scenarios(
+        [name for name in names if SCENARIOS[name][0] == injector.shard], options.duration,
+        Upgrade(injector, controls[0]).list_stages() if options.upgrade_program else ()) for injector in injectors))
     for load in loads:
         load.cancel()
     if workload.operations:
@@ -69,7 +75,7 @@ async def record_run(arguments: argparse.Namespace, names: list[str], directory:
     assert main_task
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, main_task.cancel)
     network = Deployment(arguments, directory, recorder)
-    controls = [ControlWorkload(network), AuthorizationWorkload(network)]
+    controls = ControlWorkload(network), AuthorizationWorkload(network)
     sdk = SdkWorkload(network, arguments.sdk_driver) if arguments.sdk_driver else None
     workload = Workload(network, arguments.seed + 2**32)
     try:
@@ -117,6 +123,7 @@ def main() -> int:
     parser.add_argument("--load", type=float, default=0.3, help="scales the requests to the gateway API")
     parser.add_argument("--sdk-driver", type=Path, help="the program built from sdkdriver/; adds the SDK's load")
     parser.add_argument("--sdk-load", type=float, default=1, help="scales the calls of the SDK")
+    parser.add_argument("--upgrade-program", type=Path, help="nalora with the build tag version6; each shard upgrades to it")
     parser.add_argument("--netfilter", action="store_true", help="drop packets with nft; needs root and `unshare -n`")
     parser.add_argument("--wallet-forgeries", action="store_true", help="also run wallet_check.py")
     parser.add_argument("--keep-nodes", action="store_true", help="keep the nodes' directories after the run")

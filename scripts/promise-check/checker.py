@@ -11,16 +11,20 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 from authorization_checker import AuthorizationChecker, count_records, is_rejected_by_terms, list_openings
-from formats import CAPTURE_NONCE_BASE
+from checkout_checker import CheckoutChecker
+from datagram_checker import check_datagrams
+from formats import CAPTURE_NONCE_BASE, PLEDGE_KIND, SENDER_RECEIPT_KINDS, get_balance_change
 from formats import (CANCEL_KIND, CANCELLED, CREDIT, DEBIT, FEES, FORFEIT, IMPORT_KIND, IMPORTED, KEYED_NONCE_BASE,
-                     REJECTED, RELEASE, TRANSFER_KIND, VOID, ZERO_HASH, Account, CertifiedHeader, Channel, Header,
+                     REJECTED, RELEASE, TRANSFER_KIND, ZERO_HASH, Account, CertifiedHeader, Channel, Header,
                      ProofError, Ranges, Reader, Receipt, StakeDocument, Transfer, Tree, compute_hash, compute_root, decode,
                      derive_consensus_keys, encode_bytes, encode_tag, encode_varint, extend_key_chain, get_shard,
                      parse_genesis, require, verify_account, verify_certified_header, verify_chain, verify_leaves,
                      verify_receipts, verify_stall_proof)
 from formats import FROZEN, ISSUED, ORDER_KIND, ORDER_NONCE_BASE, RESOLUTION_KIND, UNFROZEN, hash_payment_key, parse_address
 from gateway import Json
+from sdk_authorization_checker import SdkAuthorizationChecker
 from sdk_checker import SdkChecker
+from upgrade_checker import UpgradeChecker
 
 LIVENESS_BOUND_US = 3_000_000
 INSUFFICIENT_FUNDS = 1
@@ -28,12 +32,11 @@ STOPPED_STATES = ("killed", "paused", "isolated")
 MUST_SETTLE = ("plain", "spend_received", "to_stalled")
 KEY_MUST_SETTLE = ("key_plain", "key_concurrent", "key_equal_content", "key_fee_limit")
 # A future point waits for other keys of its account, and a repetition by SubmitOne is sent only once.
-UNTIMED_PURPOSES = ("key_future_point", "key_submit_one", "control_untimed", "authorization")
-SENDER_RECEIPT_KINDS = (DEBIT, REJECTED, CANCELLED, IMPORTED)
+UNTIMED_PURPOSES = ("key_future_point", "key_submit_one", "control_untimed", "authorization", "pledge")
 DEFAULT_RECENT_KEYS = 524_288
 # A slow machine or a stopped node can cause a violation of these promises, whose deadlines are a few seconds.
-AVAILABILITY_PROMISES = ("API", "CEREMONY", "CREDIT-LIVENESS", "LIVENESS", "SDK-ERROR", "SDK-ERROR-UNDER-FAULT",
-                         "SDK-LIVENESS", "STAKING-ERROR", "STALL-PROOF")
+AVAILABILITY_PROMISES = ("API", "CEREMONY", "CREDIT-LIVENESS", "DATAGRAM-USE", "LIVENESS", "SDK-ERROR", "SDK-ERROR-UNDER-FAULT",
+                         "SDK-LIVENESS", "STAKING-ERROR", "STALL-PROOF", "UPGRADE-LIVENESS")
 
 
 class UnknownEpochError(ProofError):
@@ -47,12 +50,6 @@ def load_record(path: Path) -> list[Json]:
 
 def contains_nonce(ranges: Ranges, nonce: int) -> bool:
     return any(first <= nonce <= last for first, last in ranges)
-
-
-def get_balance_change(receipt: Receipt) -> int:
-    if receipt.kind in SENDER_RECEIPT_KINDS:
-        return -receipt.fee - receipt.amount * (receipt.kind == DEBIT)
-    return 0 if receipt.kind == VOID else receipt.amount
 
 
 def is_consumed_by(transfer: Transfer, receipt: Receipt) -> bool:
@@ -81,8 +78,8 @@ def classify_receipt(transfer: Transfer, receipt: Receipt) -> str:
 
 def build_outbox(debits: list[Receipt]) -> Tree:
     """Return the tree of the debits' outbox entries."""
-    leaves = [compute_hash(encode_tag("OE") + d.transaction_id + d.account + d.counterparty + encode_varint(d.nonce)
-                           + encode_varint(d.amount) + encode_bytes(d.reference)) for d in debits]
+    leaves = [compute_hash(encode_tag("OE", 2 if d.operation == PLEDGE_KIND else 1) + d.transaction_id + d.account + d.counterparty
+                           + encode_varint(d.nonce) + encode_varint(d.amount) + encode_bytes(d.reference)) for d in debits]
     return Tree(len(leaves), compute_root(len(leaves), list(enumerate(leaves))))
 
 
@@ -301,7 +298,7 @@ class Checker:
             self.expect(len(nonces) == len(set(nonces)), "LEDGER", f"account {address.hex()} used a nonce twice")
             for entry, balance in zip(entries, balances[address]):
                 totals[RELEASE] -= entry.amount * (entry.kind == ISSUED)
-                if entry.kind == REJECTED and entry.operation not in (RESOLUTION_KIND, ORDER_KIND) and not (
+                if entry.kind == REJECTED and entry.operation not in (RESOLUTION_KIND, ORDER_KIND, PLEDGE_KIND) and not (
                         entry.reason == INSUFFICIENT_FUNDS and balance < entry.amount + entry.fee or is_rejected_by_terms(entry)):
                     self.violations["LEDGER"].append(f"{entry.transaction_id.hex()} was rejected at balance {balance}")
                 if entry.kind == RELEASE or entry.kind == DEBIT and entry.operation:
@@ -430,6 +427,10 @@ class Checker:
                 # A restart marker has an outbox entry, but no debit receipt.
                 outboxes[get_shard(entry.counterparty), get_shard(entry.account)].append(
                     entry._replace(account=entry.counterparty, counterparty=entry.account))
+            elif (entry.kind, entry.operation) == (DEBIT, PLEDGE_KIND):  # UpgradeChecker pairs it with its delivery.
+                sent = self.transfers.get(entry.transaction_id)
+                outboxes[get_shard(entry.account), get_shard(entry.counterparty)].append(
+                    entry._replace(reference=sent[0].content.reference if sent else b""))
             elif (entry.kind in (CREDIT, *SENDER_RECEIPT_KINDS)
                   and entry.operation in (TRANSFER_KIND, CANCEL_KIND, IMPORT_KIND)):
                 entries[entry.transaction_id].append(entry)
@@ -447,7 +448,7 @@ class Checker:
             self.counts["transfers of the SDK or of orders"] += 1
         unfinished_count = 0
         for transfer, event in self.transfers.values():
-            if event["purpose"] in ("control", "authorization"):
+            if event["purpose"] in ("control", "authorization", "pledge"):
                 continue
             own, name = sorted(entries[transfer.id], key=lambda entry: entry.kind), transfer.id.hex()
             kinds = tuple(entry.kind for entry in own)
@@ -676,17 +677,26 @@ class Checker:
         self.check_signers()
         for shard in self.shards if self.events["load_end"] else []:
             self.check_liveness(shard)
+        outages = [[(end, start) for (_, end), (start, _) in itertools.pairwise(spans)] for spans in self.quorum_intervals.values()]
+        self.counts["outages of two shards at once"] = sum(max(a[0], b[0]) < min(a[1], b[1]) for pair in itertools.combinations(outages, 2)
+                                                           for a, b in itertools.product(*pair))
         if self.events["complete"]:
             self.check_history()
             self.check_balances()
             self.check_transfers()
             self.check_payment_keys()
             self.check_controls()
-            AuthorizationChecker(self).check_record()
+            sdk = SdkChecker(self)
+            authorizations = AuthorizationChecker(self, sdk)
+            authorizations.check_record()
             self.check_staking()
             self.check_stall_proofs()
             self.check_credit_delays()
-            SdkChecker(self).run_checks()
+            sdk.run_checks()
+            SdkAuthorizationChecker(sdk, authorizations).check_record()
+            CheckoutChecker(sdk).check_record()
+            check_datagrams(sdk)
+            UpgradeChecker(self).check_record()
         else:
             self.violations["TIMEOUT"].append("the final state was not read, so the ledger checks did not run")
         return self

@@ -27,6 +27,9 @@ class ControlWorkload:
         self.officers = [network.create_wallet(0) for _ in range(3)]
         network.extra_wallets += self.firms + self.frozen_wallets
 
+    def load_union_key(self) -> Wallet:
+        return Wallet(0, bytes.fromhex(json.loads((self.network.directory / "union.key").read_text())["seed"]))
+
     async def submit_operation(self, shard: int, kind: int, payload: bytes) -> Receipt | None:
         sender = self.workload.choose_wallet(shard)
         transaction = sender.sign_transaction(self.network.id, Content(kind, sender.address, 0, payload),
@@ -54,8 +57,7 @@ class ControlWorkload:
         result.cancel()
 
     async def run_resolutions(self, shard: int) -> None:
-        union = Wallet(shard, bytes.fromhex(json.loads((self.network.directory / "union.key").read_text())["seed"]))
-        wallet = self.frozen_wallets[shard]
+        union, wallet = self.load_union_key(), self.frozen_wallets[shard]
         for nonce, kind in enumerate(itertools.cycle(ACTION_CYCLE), FIRST_RESOLUTION_NONCE):
             is_repeat = kind == "repeat_issue"
             self.workload.start_task(self.workload.operations, self.send_from_frozen(wallet))

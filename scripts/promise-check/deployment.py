@@ -5,7 +5,9 @@ from __future__ import annotations
 import argparse
 import asyncio
 import contextlib
+import datetime
 import fcntl
+import ipaddress
 import json
 import os
 import re
@@ -14,6 +16,11 @@ import ssl
 import struct
 import subprocess
 from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from network import Network, Node
 from object_store import ObjectStore
@@ -29,13 +36,25 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--tiers", action="store_true", help="gateways from index 2 on follow the two before them")
     parser.add_argument("--bursts", action="store_true", help="send load only at the start of each scenario, so that later "
                         "transfers cannot hide a stuck one; select scenarios of one shard")
-    parser.add_argument("--tls", action="store_true", help="serve the gateway API over TLS; needs openssl")
+    parser.add_argument("--tls", action="store_true", help="serve the gateway API over TLS, and datagrams")
     parser.add_argument("--ext4", action="store_true",
                         help="mount data/ and signer/ from images; needs root and a private mount namespace")
 
 
 def run_tool(*arguments: object) -> None:
     subprocess.run(list(map(str, arguments)), check=True, capture_output=True)
+
+
+def write_certificate(host: str, certificate_path: Path, key_path: Path) -> None:
+    """Write a self-signed certificate for the IP address host."""
+    key, name = ec.generate_private_key(ec.SECP256R1()), x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, "gateway")])
+    now, day = datetime.datetime.now(datetime.UTC), datetime.timedelta(days=1)
+    certificate = (x509.CertificateBuilder(name, name, key.public_key(), x509.random_serial_number(), now - day, now + 90 * day)
+                   .add_extension(x509.SubjectAlternativeName([x509.IPAddress(ipaddress.ip_address(host))]), critical=False)
+                   .sign(key, hashes.SHA256()))
+    certificate_path.write_bytes(certificate.public_bytes(Encoding.PEM))
+    key_path.touch(0o600)
+    key_path.write_bytes(key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()))
 
 
 class Deployment(Network):
@@ -46,9 +65,7 @@ class Deployment(Network):
             (self.directory / "credentials.toml").write_text('access_key_id = "test"\nsecret_access_key = "test"\n')
         if self.options.tls:
             certificate = self.directory / "tls.pem"
-            run_tool("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-days", 90,
-                     "-subj", "/CN=gateway", "-addext", f"subjectAltName=IP:{self.host}", "-out", certificate,
-                     "-keyout", self.directory / "tls.key")
+            write_certificate(self.host, certificate, self.directory / "tls.key")
             os.environ["SSL_CERT_FILE"], self.scheme = str(certificate), "https"
             for node in self.nodes:
                 if node.api:

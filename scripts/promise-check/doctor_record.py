@@ -4,21 +4,25 @@
 from __future__ import annotations
 
 import argparse
+import multiprocessing
+import os
 import sys
 from base64 import b64decode
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
-from checker import AVAILABILITY_PROMISES, LIVENESS_BOUND_US, Checker, get_balance_change, load_record
-from forgery import TWO_THIRDS_SIGNERS, Forger, encode_receipt, encode_view
-from formats import (CREDIT, DEBIT, KEYED_NONCE_BASE, ZERO_HASH, Reader, Receipt, Tree, compute_hash, decode,
-                     encode_list, extend_key_chain, get_shard)
+from checker import AVAILABILITY_PROMISES, LIVENESS_BOUND_US, Checker, load_record
+from feature_alterations import generate_feature_alterations
+from forgery import TWO_THIRDS_SIGNERS, Forger, encode_view
+from formats import CREDIT, DEBIT, KEYED_NONCE_BASE, ZERO_HASH, Reader, compute_hash, decode, get_shard
 from gateway import Json, encode_base64
+from tampering import Alteration, forge_statement, replace_event
 
-SHARD = 1
-SAMPLE_RECORD = Path(__file__).parent / "testdata" / "record.jsonl.xz"
+SHARD, MAX_PROCESS_COUNT = 1, 6
+ALTERATIONS: list[Alteration] = []  # The pool's processes inherit it.
 # Every other alteration must cause a violation that also fails a run with --safety-only.
-AVAILABILITY_ALTERATIONS = ("unavailable while served", "3.1 s without a certificate")
+AVAILABILITY_ALTERATIONS = ("unavailable while served", "3.1 s without a certificate", "phones never use datagrams")
 
 
 def flip_bit(event: Json, offset: int, key: str = "proof") -> Json:
@@ -37,25 +41,21 @@ def has_all_entry_kinds(address: bytes, baseline: Checker) -> bool:
             and any(event["purpose"] == "key_plain" and key_ids[t.payment_key] == t.id for t, event in signings))
 
 
-def generate_sdk_alterations(record: list[Json], baseline: Checker) -> Iterator[tuple[str, str, list[Json]]]:
-    def replace_event(event: Json, **fields: object) -> list[Json]:
-        return [{**event, **fields} if other is event else other for other in record]
-
+def generate_sdk_alterations(record: list[Json], baseline: Checker) -> Iterator[Alteration]:
     responses = baseline.events["sdk_response"]
     settled = next(event for event in responses if event.get("status") == "settled" and "credit" in event)
-    yield "SDK denies a payment", "expected settled", replace_event(settled, status="not_executed")
+    yield "SDK denies a payment", "expected settled", replace_event(record, settled, status="not_executed")
     other = next(event for event in responses if event.get("receipt", settled["receipt"]) != settled["receipt"])
-    yield "SDK returns another receipt", "of another payment", replace_event(settled, receipt=other["receipt"])
+    yield "SDK returns another receipt", "of another payment", replace_event(record, settled, receipt=other["receipt"])
     balance = next(event for event in responses if "balance" in event)
-    yield "SDK returns a false balance", "is wrong", replace_event(balance, balance=balance["balance"] + 1)
+    yield "SDK returns a false balance", "is wrong", replace_event(record, balance, balance=balance["balance"] + 1)
     statement = next(event for event in responses if "sequences" in event)
-    yield "SDK adds a statement entry", "has other entries", replace_event(statement, sequences=[*statement["sequences"], 10**6])
+    yield "SDK adds a statement entry", "has other entries", replace_event(record, statement, sequences=[*statement["sequences"], 10**6])
     delivery = next(event for event in baseline.events["sdk_progress"] if event["progress"] == "entry")
     yield "SDK feed repeats an entry", "has a gap", [*record, delivery]
 
 
-def generate_alterations(record: list[Json], baseline: Checker) -> Iterator[tuple[str, str, list[Json]]]:
-    """Yield each alteration's name, a substring of the expected violation, and the altered record."""
+def generate_alterations(record: list[Json], baseline: Checker) -> Iterator[Alteration]:
     events = baseline.events
     forger = Forger([bytes.fromhex(event["seed"]) for event in events["key"]],
                     {epoch: document for (shard, epoch), document in baseline.documents.items() if shard == SHARD})
@@ -87,25 +87,7 @@ def generate_alterations(record: list[Json], baseline: Checker) -> Iterator[tupl
 
     address = bytes.fromhex(account_event["address"])
     entries = baseline.statements[address]
-    statement = next(event for event in events["statement"] if event["address"] == address.hex())
-
-    def replace_statement(new_entries: list[Receipt]) -> list[Json]:
-        """Return the record with a false final statement, which a quorum has certified."""
-        encodings, entry_hash, key_count, key_hash = [], ZERO_HASH, 0, ZERO_HASH
-        for sequence, entry in enumerate(new_entries, 1):
-            if entry.payment_key:
-                key_count, key_hash = key_count + 1, extend_key_chain(key_hash, entry.payment_key)
-            encodings.append(encode_receipt(entry._replace(sequence=sequence, previous_hash=entry_hash)))
-            entry_hash = compute_hash(encodings[-1])
-        final_view, final_header = forger.replace_account(
-            decode(b64decode(statement["pages"][-1]["accountView"]), Reader.read_account_view),
-            entry_count=len(encodings), entry_hash=entry_hash, key_count=key_count, key_hash=key_hash,
-            balance=baseline.initial_balances[address] + sum(map(get_balance_change, new_entries)))
-        certified = forger.certify_header(final_header._replace(height=10**9, receipts=Tree(1, entry_hash)))
-        pages = [{"receipts": [encode_base64(encoding) for encoding in encodings[:-1]],
-                  "receiptProof": encode_base64(certified + b"\0\1\0" + encode_list(encodings[-1:]) + b"\0")},
-                 {"accountView": encode_base64(encode_view(final_view, certified))}]
-        return [*record, {**statement, "pages": pages}]
+    replace_statement = partial(forge_statement, record, baseline, address)
 
     credit = next(e for e in entries if e.kind == CREDIT and get_shard(e.counterparty) != SHARD)
     debit = next(e for e in entries if e.kind == DEBIT and get_shard(e.counterparty) != SHARD and not e.payment_key)
@@ -180,23 +162,28 @@ def generate_alterations(record: list[Json], baseline: Checker) -> Iterator[tupl
         for event in record if event["type"] != "scenario" and not (event["type"] == "node" and event["time"] > start)]
 
 
+def find_violation(index: int) -> str:
+    """Return the expected violation of ALTERATIONS[index], or an empty string."""
+    name, expected, altered = ALTERATIONS[index]
+    return next((f"{promise}: {message}" for promise, messages in Checker(altered).run_checks().violations.items() for message in messages
+                 if expected in message and (promise in AVAILABILITY_PROMISES) == (name in AVAILABILITY_ALTERATIONS)), "")
+
+
 def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("record", type=Path, nargs="?", default=SAMPLE_RECORD,
-                        help="the record of a short run with --sdk-driver that passed (default: the sample in testdata/)")
-    record = load_record(parser.parse_args().record)
-    baseline = Checker(record).run_checks()
-    if baseline.violations:
-        print("The unaltered record must have no violation")
-        return baseline.report_result(is_safety_only=False)
+    argparse.ArgumentParser(description=__doc__).parse_args()
+    for file_name, generate in (("record.jsonl.xz", generate_alterations), ("upgrade-record.jsonl.xz", generate_feature_alterations)):
+        record = load_record(Path(__file__).parent / "testdata" / file_name)
+        baseline = Checker(record).run_checks()
+        if baseline.violations:
+            print(f"The unaltered record {file_name} must have no violation")
+            return baseline.report_result(is_safety_only=False)
+        ALTERATIONS.extend(generate(record, baseline))
     missed_count = 0
-    for name, expected, altered in generate_alterations(record, baseline):
-        found = [f"{promise}: {message}" for promise, messages in Checker(altered).run_checks().violations.items()
-                 for message in messages
-                 if expected in message and (promise in AVAILABILITY_PROMISES) == (name in AVAILABILITY_ALTERATIONS)]
-        missed_count += not found
-        print(f"{name:34}{found[0][:130] if found else 'MISSED'}", flush=True)
-    print(f"FAIL: {missed_count} alterations missed" if missed_count else "PASS: every alteration was detected")
+    with multiprocessing.get_context("fork").Pool(min(MAX_PROCESS_COUNT, len(os.sched_getaffinity(0)))) as pool:
+        for (name, _, _), found in zip(ALTERATIONS, pool.imap(find_violation, range(len(ALTERATIONS)))):
+            missed_count += not found
+            print(f"{name:42}{found[:130] or 'MISSED'}", flush=True)
+    print(f"FAIL: {missed_count} alterations missed" if missed_count else f"PASS: all {len(ALTERATIONS)} alterations were detected")
     return int(bool(missed_count))
 
 

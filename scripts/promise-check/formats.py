@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import base64
 import hashlib
 import itertools
 from collections.abc import Callable, Iterable, Sequence
@@ -19,7 +20,9 @@ ZERO_HASH = bytes(32)
 DEBIT, CREDIT, REJECTED, VOID, FEES, RELEASE, FORFEIT, CANCELLED, IMPORTED, ISSUED, FROZEN, UNFROZEN = range(1, 13)
 TRANSFER_KIND, RESOLUTION_KIND, CANCEL_KIND, IMPORT_KIND, REDEEM_KIND, ORDER_KIND, QUORUM_KIND = 0, 2, 8, 9, 10, 11, 12
 AUTHORIZE_KIND, RELEASE_KIND, CAPTURE_KIND = 13, 14, 15
+SENDER_RECEIPT_KINDS = (DEBIT, REJECTED, CANCELLED, IMPORTED)
 KEYED_NONCE_BASE, ORDER_NONCE_BASE, CAPTURE_NONCE_BASE = 10**12, 2 * 10**12, 3 * 10**12
+PLEDGE_KIND = PLEDGED = REASON_DESTINATION_VERSION = 200  # Of the test version, from protocol/version6.go.
 FINALIZE = 3
 BECH32_ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
 
@@ -96,6 +99,12 @@ def encode_authorization_id(opening: Receipt) -> bytes:
 
 def compute_slot_address(authorization_id: bytes) -> bytes:
     return authorization_id[:2] + compute_hash(encode_tag("AS") + authorization_id[2:6])[:20]
+
+
+def get_balance_change(receipt: Receipt) -> int:
+    if receipt.kind in SENDER_RECEIPT_KINDS:
+        return -receipt.fee - receipt.amount * (receipt.kind == DEBIT)
+    return 0 if receipt.kind in (VOID, PLEDGED) else receipt.amount
 
 
 def extend_key_chain(key_hash: bytes, payment_key: bytes) -> bytes:
@@ -249,6 +258,14 @@ class AccountView(NamedTuple):
     account: Account | None
     account_hash: bytes
     proof: list[bytes]
+
+
+class PaymentRequest(NamedTuple):
+    hash: bytes
+    payee: bytes
+    amount: int
+    payment_reference: bytes
+    expires_at: int
 
 
 class StallProof(NamedTuple):
@@ -487,6 +504,16 @@ def decode(data: bytes, read_value: Callable[[Reader], T]) -> T:
     return value
 
 
+def parse_request(link: str) -> PaymentRequest:
+    text = link.removeprefix("nalora:")
+    reader = Reader(base64.b32decode(text + "=" * (-len(text) % 8), casefold=True))
+    reader.read_tag("RQ")
+    _, payee, amount, reference = reader.read_fixed(16), reader.read_fixed(22), reader.read_varint(), reader.read_bytes()
+    _, expires_at, request_hash = reader.read_integer(), reader.read_integer(), compute_hash(reader.data[:-64])
+    return PaymentRequest(request_hash, payee, amount, (reference + b" req:" + base64.b32encode(request_hash)[:20].lower()).lstrip(),
+                          expires_at)
+
+
 def compute_root(size: int, leaves: Sequence[tuple[int, bytes]], proof: Sequence[bytes] = ()) -> bytes:
     """Return the root that the (index, hash) leaves and the proof imply for a tree of size leaves."""
     indexes = [-1, *(index for index, _ in leaves), size]
@@ -585,6 +612,12 @@ def encode_action(network: bytes, shard: int, nonce: int, valid_until: int, kind
     """Return a resolution with only an action, without its approvals."""
     return (encode_tag("UR", 3) + network + shard.to_bytes(2) + encode_varint(nonce) + valid_until.to_bytes(8)
             + bytes(7) + encode_bytes(kind.encode()) + account + encode_varint(amount) + encode_bytes(reference))
+
+
+def encode_version_resolution(network: bytes, shard: int, nonce: int, valid_until: int, protocol_version: int) -> bytes:
+    """Return a resolution with only a protocol version, without its approvals."""
+    return (encode_tag("UR") + network + shard.to_bytes(2) + encode_varint(nonce) + valid_until.to_bytes(8) + bytes(4)
+            + encode_varint(protocol_version))
 
 
 def encode_order(network: bytes, account: bytes, nonce: int, valid_until: int, content: Content) -> bytes:

@@ -80,6 +80,7 @@ class Node:
     state: str = "killed"
     signer_name: str = "signer"
     node_key: str = ""
+    program: Path | None = None  # What its next start runs, if that is not Network.binary.
 
     @property
     def peer_port(self) -> int:
@@ -142,8 +143,8 @@ class Network:
                                self.allocate_endpoint() if name.startswith("gateway") else None))
         return self.nodes[-1]
 
-    async def run_command(self, *arguments: object, must_succeed: bool = True) -> tuple[int, str]:
-        result = await asyncio.to_thread(subprocess.run, [str(self.binary), *map(str, arguments)], cwd=self.directory,
+    async def run_command(self, *arguments: object, must_succeed: bool = True, program: Path | None = None) -> tuple[int, str]:
+        result = await asyncio.to_thread(subprocess.run, [program or self.binary, *map(str, arguments)], cwd=self.directory,
                                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=60)
         if must_succeed and result.returncode:
             raise RuntimeError(f"nalora {arguments} exited with {result.returncode}: {result.stdout}")
@@ -226,9 +227,10 @@ class Network:
         """Start the nodes. Each is in the given state from the first answer of its admin endpoint."""
         async def start_node(node: Node) -> None:
             async with self.start_lock:  # Popen blocks, so the event loop must run between two starts.
+                self.recorder.add_event("program", node=node.name, shard=node.shard, is_upgraded=bool(node.program))
                 self.set_state(node, "starting")
                 with (self.directory / f"{node.name}.log").open("ab") as log:
-                    node.process = subprocess.Popen([self.binary, "gateway" if node.api else "node", *flags],
+                    node.process = subprocess.Popen([node.program or self.binary, "gateway" if node.api else "node", *flags],
                                                     cwd=node.directory, stdout=log, stderr=log,
                                                     group=self.get_group_id(node) if self.has_netfilter else None)
                 await asyncio.sleep(0.001)

@@ -414,7 +414,7 @@ class Injector:
         await network.create_backup(original, "duplicate")
         duplicate = network.add_node(f"duplicate-{len(network.nodes)}", self.shard)
         shutil.copytree(network.directory / "backups" / "duplicate" / original.name, duplicate.directory)
-        duplicate.signer_name = original.signer_name
+        duplicate.signer_name, duplicate.program = original.signer_name, original.program
         network.edit_config(duplicate, listen=duplicate.peer_address, advertise=duplicate.peer_address,
                             admin_listen=f"{network.host}:{duplicate.admin.port}")
         return duplicate
@@ -576,6 +576,7 @@ class Injector:
                                       "--owner", format_address(owner.address),
                                       "--template", self.validators[-1].directory / "config.toml")
             network.configure_node(candidate)
+            candidate.program = member.program
             changes += ["--admit", candidate.directory / "identity.toml",
                         "--remove", json.loads((member.directory / "signer" / "node.key").read_text())["public_key"]]
         await network.start_nodes(candidates)
@@ -643,20 +644,30 @@ class Injector:
         await self.interrupt_nodes(network.validators[self.random.choice([0, 2])], SIGKILL, 0.3)
         self.workload.is_paused = network.options.bursts
 
-    async def run_scenarios(self, names: list[str], duration: float) -> None:
-        """Start scenarios until duration has elapsed. boundary_share of them start near an epoch boundary."""
+    async def run_scenarios(self, names: list[str], duration: float, stages: Sequence[Callable[[], Awaitable[None]]] = ()) -> None:
+        """Start scenarios until duration has elapsed. boundary_share of them start near an epoch boundary.
+
+        stages run in order between the scenarios, evenly spaced from the start to the end of duration.
+        """
         deadline, queue = time.monotonic() + duration, list[str]()
+        pending_stages = [(deadline - duration * (1 - index / max(1, len(stages) - 1)), stage) for index, stage in enumerate(stages)]
         for node in self.validators if self.shard == 1 else []:
             await self.network.create_backup(node, "initial")
-        while names and time.monotonic() < deadline and not self.network.has_failed:
-            queue = queue or self.random.sample(names, len(names))
-            name, offset = queue.pop(), self.random.uniform(-0.1, 0.1)
+        name = ""
+        while (pending_stages or names and time.monotonic() < deadline) and not self.network.has_failed:
+            now = time.monotonic()
+            if pending_stages and (not names or now >= deadline or name != "upgrade" and now >= pending_stages[0][0]):
+                name, run_scenario = "upgrade", pending_stages.pop(0)[1]
+            else:
+                queue = queue or self.random.sample(names, len(names))
+                run_scenario = partial(SCENARIOS[name := queue.pop()][1], self)
+            offset = self.random.uniform(-0.1, 0.1)
             await (self.sleep_until_boundary(offset) if self.random.random() < self.boundary_share
                    else asyncio.sleep(0.2))
             self.network.recorder.add_event("scenario", shard=self.shard, name=name)
             try:
                 burst = await self.start_burst() if self.network.options.bursts else None
-                await SCENARIOS[name][1](self)
+                await run_scenario()
                 await self.wait_until_certifying()
                 if burst:
                     await burst
@@ -679,7 +690,7 @@ async def audit_nodes(network: Network) -> None:
         while True:
             exit_code, output = await network.run_command(
                 "audit", "--network", "nodes/network.toml", *(node.directory / "config.toml" for node in nodes),
-                must_succeed=False)
+                must_succeed=False, program=nodes[0].program)
             if not exit_code or time.monotonic() > deadline:
                 break
             await asyncio.sleep(4)

@@ -8,8 +8,8 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from typing import TYPE_CHECKING
 
-from formats import (CANCELLED, CREDIT, DEBIT, REJECTED, Reader, Receipt, decode, get_shard, hash_payment_key,
-                     parse_address)
+from formats import (CANCELLED, CREDIT, DEBIT, REJECTED, Reader, Receipt, decode, get_balance_change, get_shard,
+                     hash_payment_key, parse_address)
 from gateway import Json
 
 if TYPE_CHECKING:
@@ -19,6 +19,10 @@ BOUND_US, MAX_HEADER_AGE_US, SLACK_US = 3_000_000, 10_000_000, 200_000
 # The SDK documents up to 2 s to leave a silent gateway, and a feed leaves one after 4 s.
 FAILOVER_US, FEED_BOUND_US = 2_000_000, 9_000_000
 FINAL_STATUSES = ("settled", "rejected", "not_executed")
+KEYED_OPERATIONS = ("pay", "cancel", "authorize", "pay_request", "refund")
+# By operation, the errors that are answers. Other checkers test their truth.
+ANSWERS = {"capture": ("key_conflict",), "pay_request": ("request_expired", "expired"), "refund": ("key_conflict", "refund_limit"),
+           "release": ("not_releasable",)}
 
 
 def summarize_error(text: str) -> str:
@@ -44,6 +48,11 @@ class SdkChecker:
         # By client and account: the time at which a call returned an entry, and that entry's sequence.
         self.returned: dict[tuple[str, bytes], list[tuple[int, int]]] = defaultdict(list)
         self.errors: dict[tuple[str, bool, str], list[Json]] = defaultdict(list)
+
+    def list_calls(self, *operations: str) -> list[tuple[Json, Json]]:
+        """Return the requests of the operations with their responses, of which a missing one is empty."""
+        return [(request, self.responses.get(request["id"], {})) for request in self.requests.values()
+                if request["operation"] in operations]
 
     def describe_call(self, request: Json) -> str:
         response = self.responses.get(request["id"], {})
@@ -81,6 +90,9 @@ class SdkChecker:
                     f"{name} returned {status}, expected {expected}")
         if status == "settled" and used and get_shard(used.counterparty) != get_shard(address):
             self.expect("credit" in result, "SDK-RESULT", f"{name} is settled without a credit")
+        if request.get("spends_credit"):
+            self.expect(used is None or used.kind == DEBIT, "SPENDING", f"{name} was rejected, although a verified credit funds it")
+            self.counts[f"sdk credits spent at once {status}"] += 1
         self.counts[f"sdk {request['operation']} {status}"] += 1
 
     def check_payment_latency(self, request: Json, response: Json) -> None:
@@ -104,9 +116,7 @@ class SdkChecker:
         header = decode(b64decode(response["header"]), Reader.read_header)
         self.checker.add_header(header)
         count = bisect_right(self.times[address], header.time)
-        balance = self.checker.initial_balances[address] + sum(
-            entry.amount if entry.kind == CREDIT else -entry.fee - entry.amount * (entry.kind == DEBIT)
-            for entry in self.checker.statements[address][:count])
+        balance = self.checker.initial_balances[address] + sum(map(get_balance_change, self.checker.statements[address][:count]))
         self.expect((response["entry_count"], response["balance"]) == (count, balance), "SDK-BALANCE", f"{name} is wrong")
         self.counts["sdk balance " + ("stale" if "error" in response else "current")] += 1
         if "error" in response:
@@ -164,12 +174,13 @@ class SdkChecker:
             if not response:
                 continue
             self.expect(not response.get("is_halted"), "LIGHT-CLIENT", f"{name} halted on an honest network")
-            if operation in ("pay", "cancel"):
+            if operation in KEYED_OPERATIONS:
                 self.expect(("error" not in response) == (response["status"] in FINAL_STATUSES), "SDK-RESULT",
                             f"{name} has the status {response['status']} and the error {response.get('error')}")
                 self.expect(not request.get("is_after_drain") or response["status"] == "settled", "SDK-LIVENESS",
                             f"{name} is {response['status']} after the drain: {response.get('error')}")
-                self.check_payment_latency(request, response)
+                if operation in ("pay", "cancel"):  # The others do not report when their wait for a credit begins.
+                    self.check_payment_latency(request, response)
             elif "header" in response:
                 self.check_balance(request, response)
             elif "sequences" in response:
@@ -177,13 +188,14 @@ class SdkChecker:
             elif response.get("are_used"):
                 self.expect(not response["are_used"][-1], "SDK-RESULT", f"{name} reports an unused key as used")
                 self.counts["sdk used keys reported as unused"] += response["are_used"][:-1].count(False)
-            if "error" in response and response.get("status") != "conflict" and not (
-                    operation == "feed" and response["has_timed_out"]):
-                is_served = self.checker.is_served(shard, response["start"], response["end"])
+            is_answer = response.get("status") == "conflict" or response.get("error_name") in ANSWERS.get(operation, ())
+            if "error" in response and not is_answer and not (operation == "feed" and response["has_timed_out"]):
+                is_served = all(self.checker.is_served(used_shard, response["start"], response["end"])
+                                for used_shard in (shard, *request.get("other_shards", ())))
                 self.errors[operation, is_served, summarize_error(response["error"])].append(request)
         for (operation, is_served, text), requests in sorted(self.errors.items(), key=lambda item: item[0]):
             message = f"{len(requests)} x {text}; first {self.describe_call(requests[0])}"
-            if operation in ("pay", "cancel") or is_served:  # A read may fail while its shard or gateways are down.
+            if operation in KEYED_OPERATIONS or is_served:  # A read may fail while its shard or gateways are down.
                 self.expect(False, "SDK-ERROR" if is_served else "SDK-ERROR-UNDER-FAULT", message)
             else:
                 self.checker.notes.append(message)

@@ -10,10 +10,13 @@ from typing import Any
 
 from formats import Wallet, format_address
 from gateway import Json
-from network import SHARDS, Network, get_time_us
+from network import FEE, SHARDS, Network, get_time_us
 from workload import Rates, Workload
 
 PAYMENT_TIMEOUT_S, READ_TIMEOUT_S, FIRM_COUNT, PHONE_COUNT = 900, 40, 2, 30
+UDP_FAULTS: dict[str, Json] = {
+    "none": {}, "loss": {"send_loss": 0.2, "receive_loss": 0.2}, "blocked": {"send_loss": 1}, "replies_blocked": {"receive_loss": 1},
+    "disorder": {"duplication": 0.3, "corruption": 0.1, "max_delay_ms": 300}}
 
 
 class SdkWorkload:
@@ -84,8 +87,50 @@ class SdkWorkload:
         """A firm uses one of two long-lived clients. A phone uses a new one, mostly with its state directory."""
         if wallet in self.firms:
             index = self.random.randrange(2)
-            return {"client": f"host-{index}", "state_directory": "state/host" * index}
+            return {"client": f"host-{index}", "state_directory": "state/host" * index,
+                    "udp_faults": UDP_FAULTS["loss"] if index and self.network.options.tls else None}
         return {"state_directory": f"state/{wallet.address.hex()}" * (self.random.random() < 0.8), "is_strict": self.random.random() < 0.1}
+
+    def create_wallet(self) -> Wallet:
+        """Return a wallet without an account, whose statement the run reads at its end."""
+        wallet = self.network.create_wallet(self.random.choice(SHARDS))
+        self.workload.wallets.append(wallet)
+        self.workload.add_event("sdk_wallets", addresses=[format_address(wallet.address)])
+        return wallet
+
+    async def send_amount(self, sender: Wallet, recipient: Wallet, amount: int, **fields: Any) -> Json:
+        payment = {**self.create_payment(), "recipient": format_address(recipient.address), "amount": amount}
+        return await self.call_sdk("pay", sender, PAYMENT_TIMEOUT_S, **payment, **{**self.choose_client(sender), **fields})
+
+    async def spend_credits(self) -> None:
+        """Forward a whole balance through new accounts, each time as soon as its owner or its payer has verified the credit."""
+        sender, amount = self.choose_wallet(), 1000
+        for hop in range(3):
+            recipient = self.create_wallet()
+            client = self.random.choice([{"client": "host-0"}, self.choose_client(recipient)])
+            payment = asyncio.create_task(self.send_amount(sender, recipient, amount, spends_credit=hop > 0))
+            self.workload.start_task(self.workload.operations, asyncio.wait([payment]))
+            is_verified, poll_count = False, self.random.choice([0, 20])
+            while poll_count and not is_verified and not payment.done():
+                is_verified = (await self.call_sdk("balance", recipient, **client)).get("balance") == amount
+                poll_count -= 1
+                await asyncio.sleep(0.03 * (not is_verified))
+            if not is_verified and (await payment)["status"] != "settled":
+                return
+            sender, amount = recipient, amount - FEE
+
+    async def run_device(self) -> None:
+        """Pay once to get tickets, and then pay and read through new clients, whose datagrams have one kind of fault."""
+        wallet, fault_name = self.random.choice(self.phones), self.random.choice(list(UDP_FAULTS))
+        device = {"state_directory": f"state/device-{self.random.randbytes(8).hex()}", "is_strict": False}
+        await self.send_amount(wallet, self.choose_wallet(), 1, **device)
+        for index in range(2):
+            device |= {"udp_fault_name": fault_name,
+                       "udp_faults": {**UDP_FAULTS[fault_name], "records_packets": self.random.random() < 0.1}}
+            if index or self.random.random() < 0.5:
+                await self.call_sdk("balance", wallet, **device)
+            await self.send_amount(wallet, self.choose_wallet(), 2, **device)
+            await asyncio.sleep(self.random.uniform(0, 2))
 
     def choose_wallet(self) -> Wallet:
         return self.random.choice(self.random.choice([self.firms, self.phones]))
@@ -158,4 +203,5 @@ class SdkWorkload:
 
     def get_rates(self) -> Rates:
         return [(60, self.pay_as_firm), (10, self.pay_as_phone), (10, self.repeat_payment), (3, self.race_cancellation),
-                (8, self.look_up_settled), (8, self.read_balance), (1.5, self.read_statement)]
+                (8, self.look_up_settled), (8, self.read_balance), (1.5, self.read_statement), (2, self.spend_credits),
+                (5 * self.network.options.tls, self.run_device)]

@@ -21,6 +21,7 @@ import (
 )
 
 type request struct {
+	merchantFields
 	ID        int    `json:"id"`
 	Operation string `json:"operation"`
 	// Client names a long-lived client. If it is empty, the call gets a new client that is closed afterwards.
@@ -39,9 +40,17 @@ type request struct {
 	StartUs        int64            `json:"start_us"`
 	EndUs          int64            `json:"end_us"`
 	TimeoutSeconds float64          `json:"timeout_s"`
+	// UDPFaults applies if the call creates the client. Nil selects the SDK's own dialers.
+	UDPFaults *udpFaults `json:"udp_faults"`
 }
 
 type response map[string]any
+
+// errorsByName holds the errors that are answers, whose truth the checker tests.
+var errorsByName = map[string]error{
+	"key_conflict": client.ErrKeyConflict, "refund_limit": client.ErrRefundLimit, "request_expired": client.ErrRequestExpired,
+	"not_releasable": client.ErrNotReleasable, "not_found": client.ErrNotFound,
+}
 
 type driver struct {
 	network  *client.Network
@@ -51,7 +60,7 @@ type driver struct {
 	output   chan response
 }
 
-func (d *driver) openAccount(call *request) (account *client.Account, closeClient func()) {
+func (d *driver) openAccount(call *request, path *faultyPath) (account *client.Account, closeClient func()) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	connection, name := d.clients[call.Client], call.Client+call.Address.String()
@@ -62,6 +71,9 @@ func (d *driver) openAccount(call *request) (account *client.Account, closeClien
 		}
 		if call.IsStrict {
 			options.Mode = protocol.ChainStrict
+		}
+		if path != nil {
+			options.DialGateway, options.DialDatagrams = path.dialTCP, path.dialUDP
 		}
 		var err error
 		if connection, err = client.New(d.network, options); err != nil {
@@ -165,12 +177,15 @@ func (d *driver) runOperation(ctx context.Context, account *client.Account, call
 			},
 		})
 	}
-	return response{}, fmt.Errorf("operation %q is unknown", call.Operation)
+	return d.runMerchantOperation(ctx, account, call)
 }
 
 func (d *driver) handleRequest(call *request) {
-	account, closeClient := d.openAccount(call)
-	defer closeClient()
+	var path *faultyPath
+	if call.UDPFaults != nil {
+		path = newFaultyPath(*call.UDPFaults, call.ID)
+	}
+	account, closeClient := d.openAccount(call, path)
 	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(call.TimeoutSeconds*float64(time.Second)))
 	defer cancel()
 	startedAt := time.Now()
@@ -181,6 +196,18 @@ func (d *driver) handleRequest(call *request) {
 		_, isStale := errors.AsType[*lightclient.StaleError](err)
 		_, isHalted := errors.AsType[*lightclient.ConflictError](err)
 		fields["error"], fields["is_stale"], fields["is_halted"] = err.Error(), isStale, isHalted
+		if refusal, isRefusal := errors.AsType[*client.RefusalError](err); isRefusal {
+			fields["error_name"] = refusal.GetCodeName()
+		}
+		for name, target := range errorsByName {
+			if errors.Is(err, target) {
+				fields["error_name"] = name
+			}
+		}
+	}
+	// Close saves the tickets, which the next client of the state directory needs.
+	if closeClient(); path != nil && call.Client == "" {
+		fields["traffic"] = path.getTraffic()
 	}
 	d.output <- fields
 }
