@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/internal/core/peer/peertest"
+	"github.com/nalora/nalora/protocol"
 )
 
 func startDirectStreams(t *testing.T) (_ *harness, proposer *inboundChannel) {
@@ -73,15 +75,15 @@ func TestRelayersOfferNothingWhileTheProposerIsSupplied(t *testing.T) {
 }
 
 func TestDirectIntervalFollowsTheViewsAndTheChannels(t *testing.T) {
-	computeInterval := func(viewDuration time.Duration, channelCount int) (interval time.Duration) {
+	computeInterval := func(viewDuration time.Duration, channelCount int) time.Duration {
 		h := newHarness(t)
-		var pacer directPacer
-		for range 10 * finalizationTimeWeight {
+		var pacer slicePacer
+		for range 10 * pacingWeight {
 			h.step()
 			committed := h.chains[destinationShard].State.Committed()
-			interval = pacer.computeInterval(committed.Header.Time.Time().Add(2*viewDuration), committed, channelCount)
+			pacer.recordCommit(committed.Header.Time.Time().Add(2*viewDuration), committed)
 		}
-		return interval
+		return pacer.computeDirectInterval(channelCount)
 	}
 	require.InEpsilon(t, 12*time.Millisecond, computeInterval(12*time.Millisecond, directSlicesPerBlock), 0.01)
 	require.InEpsilon(t, 60*time.Millisecond, computeInterval(20*time.Millisecond, 3*directSlicesPerBlock), 0.01)
@@ -93,11 +95,30 @@ func TestSourceSpacesTheSlicesOfADirectStream(t *testing.T) {
 	for range 20 {
 		h.now = h.now.Add(stepDuration)
 		h.sendTransfers(1)
-		request := Subscription{StreamID: 1, IndexLimit: windowEntries, IsDirect: true, DirectMilliseconds: 100}
+		request := Subscription{StreamID: 1, IndexLimit: windowEntries, IsDirect: true, IntervalMilliseconds: 100}
 		exporter.exporter.renewStream(h.now, h.listMembers(destinationShard)[0], destinationShard, &request)
 		exporter.exporter.tick(h.now, h.chains[sourceShard].State.Committed())
 		h.executor.RunAll(h.now)
 		sliceCount += len(h.mailbox.TakeAll())
 	}
 	require.Equal(t, 10, sliceCount)
+}
+
+func TestSubscriberLeavesTheLeaderOfTheSourceOncePerTerm(t *testing.T) {
+	h, proposer := startDirectStreams(t)
+	runLightLoad := func() {
+		for range 40 {
+			h.sendTransfers(1)
+			h.step()
+		}
+	}
+	leader, nextMember := proposer.member, proposer.getMember(1, h.chains[destinationShard].State.Head())
+	proposer.config.GetLeader = func(*protocol.Committee, uint64) peer.ID { return leader }
+	runLightLoad()
+	require.Equal(t, nextMember, proposer.member)
+	require.GreaterOrEqual(t, h.getCreditedAmount(), 39, "the move delays no entry")
+
+	leader = nextMember
+	runLightLoad()
+	require.Equal(t, nextMember, proposer.member, "the leader may be the only member that responds")
 }

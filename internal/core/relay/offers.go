@@ -62,9 +62,11 @@ func (r *Relay) sendOffers(now time.Time, proposer peer.ID, head *ledger.Version
 		r.offeredTo, r.offeredOn, r.offeredAt = proposer, head, now
 		clear(r.offered)
 	}
-	r.offerSlices([]peer.ID{proposer}, r.takeUnoffered(head, r.offered, MaxCreditLimit, func(channel *inboundChannel) bool {
-		return channel.isOffering(now) && (channel.isStarved(now) || (!channel.isHeavy(now) && !channel.isProposerSupplied(now, head)))
-	}))
+	if proposer != r.config.Self {
+		r.offerSlices([]peer.ID{proposer}, r.takeUnoffered(head, r.offered, MaxCreditLimit, func(channel *inboundChannel) bool {
+			return channel.isOffering(now) && (channel.isStarved(now) || (!channel.isHeavy(now) && !channel.isProposerSupplied(now, head)))
+		}))
+	}
 	if !slices.ContainsFunc(r.inbound, func(channel *inboundChannel) bool { return channel != nil && channel.isHeavy(now) }) {
 		return time.Time{}
 	}

@@ -141,22 +141,3 @@ func TestBroadcastEntriesAreOfferedAgainOnlyAfterTheyHaveWaited(t *testing.T) {
 	member.OfferWaitingCredits(waitStart, members[:1])
 	require.Len(t, h.mailbox.TakeAll(), 1)
 }
-
-func TestBusyStreamHasFewerSlices(t *testing.T) {
-	countSlices := func(entriesPerStep int) (sliceCount int) {
-		h := newHarness(t)
-		h.runFor(time.Second)
-		h.filterDecoded(func(_ *peertest.Message, decoded *Message) bool {
-			if decoded.Delivery != nil && decoded.Delivery.Slice != nil && len(decoded.Delivery.Slice.Entries) > 0 {
-				sliceCount++
-			}
-			return true
-		})
-		for range 30 {
-			h.sendTransfers(entriesPerStep)
-			h.step()
-		}
-		return sliceCount
-	}
-	require.Less(t, countSlices(busySliceEntries/2), countSlices(1)*3/4)
-}

@@ -5,7 +5,7 @@ import "time"
 const (
 	// deliveryInterval spaces the small slices of a relayer's stream.
 	deliveryInterval = 120 * time.Millisecond
-	// heavyDeliveryInterval replaces it after a slice of busySliceEntries, because the destination is then short of CPU time.
+	// heavyDeliveryInterval is the longest interval of a heavy channel, which a destination requests while its views are long.
 	heavyDeliveryInterval = 2 * deliveryInterval
 	// keepAliveInterval fits twice into renewalInterval, so one lost keep-alive is not taken for silence.
 	keepAliveInterval = 200 * time.Millisecond
