@@ -121,3 +121,22 @@ func TestKnownIssueEqualPaymentsUnderOneNonceMerge(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownIssueCheckoutFailsDuringOutage(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		var isDown atomic.Bool
+		openDuringOutage := func(accountIndex int) *client.Account {
+			isDown.Store(true)
+			time.AfterFunc(time.Second, func() { isDown.Store(false) })
+			return openAccount(n.newOutageClient(&isDown), n.GetAccount(0, accountIndex))
+		}
+		shop := n.openOnNewHost(0, 2)
+		request, err := shop.CreateRequest(t.Context(), client.RequestTerms{Amount: 50})
+		require.NoError(t, err)
+		original := requireSettled(t)(openDuringOutage(1).Pay(t.Context(), client.Payment{Recipient: shop.GetAddress(), Amount: 50}))
+
+		_, requestErr := openDuringOutage(1).PayRequest(t.Context(), request, client.RequestPaymentOptions{})
+		_, _, refundErr := openDuringOutage(2).Refund(t.Context(), client.Refund{OriginalID: original.ID, ID: "return"})
+		assert.Equal(knownissue.ExpectFailure(t), []error{nil, nil}, []error{requestErr, refundErr})
+	})
+}
