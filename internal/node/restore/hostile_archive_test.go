@@ -2,7 +2,6 @@ package restore_test
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/nalora/nalora/internal/node/restore"
 	"github.com/nalora/nalora/internal/storage/objectstore"
+	"github.com/nalora/nalora/protocol"
 )
 
 // newSibling returns a fixture of the same network with an empty chain and an empty archive.
@@ -38,44 +38,103 @@ func (f *fixture) copyObjects(source *fixture, part string) {
 	}
 }
 
-// The retired committee of epoch 0 certifies a snapshot of another state, whose header names the checkpoint as its parent. It stays in
-// its epoch, or first signs epoch changes of its own.
+// addForgedSnapshot lets the retired committee of epoch 0 certify a snapshot of another state, whose header names checkpoint as its
+// parent. It stays in its epoch, or first signs epoch changes of its own.
+func (f *fixture) addForgedSnapshot(checkpoint *restore.Checkpoint, hasEpochChanges bool) (forgedHash protocol.Hash) {
+	forger := f.newSibling()
+	if hasEpochChanges {
+		forger.appendBlocks(3)
+		forger.reference.CloseEpoch()
+		forger.appendBlocks(6)
+		forger.reference.ReplaceMembers(2, 3)
+		require.Equal(f.t, f.reference.State.Head().Header.Documents.Size, forger.reference.State.Head().Header.Documents.Size)
+	}
+	forger.appendBlocks(int(checkpoint.Height - forger.getTipHeight()))
+	source := forger.newNode()
+	source.AdvanceToTip()
+	stop := forger.startArchiver(source, false)
+	forger.waitForFiles("-0000000000000016-", 1)
+	stop()
+	forger.reference.State.Head().Hash, source.GetCommitted().Hash = checkpoint.Hash, checkpoint.Hash
+	forger.appendBlocks(3)
+	source.AdvanceToTip()
+	stop = forger.startArchiver(source, true)
+	forger.waitForFiles("/snapshot-markers/", 1)
+	stop()
+	f.copyObjects(forger, "/snapshot")
+	f.copyObjects(forger, "/0000000000000016-")
+	return forger.reference.State.Head().Hash
+}
+
+// failingStore fails the listings and the reads below prefix, as a timeout does.
+type failingStore struct {
+	objectstore.Store
+	prefix string
+}
+
+func (s failingStore) List(ctx context.Context, prefix, startAfter string, visit func(string)) error {
+	if strings.Contains(prefix, s.prefix) {
+		return context.DeadlineExceeded
+	}
+	return s.Store.List(ctx, prefix, startAfter, visit)
+}
+
+func (s failingStore) GetSize(ctx context.Context, name string) (int64, error) {
+	if strings.Contains(name, s.prefix) {
+		return 0, context.DeadlineExceeded
+	}
+	return s.Store.GetSize(ctx, name)
+}
+
 func TestCheckpointExcludesALaterSnapshotOfARetiredCommittee(t *testing.T) {
 	for _, hasEpochChanges := range []bool{false, true} {
 		f := newFixture(t)
 		f.archiveHistory()
+		removeFiles(t, f.listFiles("/snapshot")...) // The restore would prefer an honest one with a later time.
 		checkpoint := &restore.Checkpoint{Height: f.getTipHeight(), Hash: f.reference.State.Head().Hash}
-
-		forger := f.newSibling()
-		if hasEpochChanges {
-			forger.appendBlocks(3)
-			forger.reference.CloseEpoch()
-			forger.appendBlocks(6)
-			forger.reference.ReplaceMembers(2, 3)
-			require.Equal(t, f.reference.State.Head().Header.Documents.Size, forger.reference.State.Head().Header.Documents.Size)
-		}
-		forger.appendBlocks(int(checkpoint.Height - forger.getTipHeight()))
-		source := forger.newNode()
-		source.AdvanceToTip()
-		stop := forger.startArchiver(source, false)
-		forger.waitForFiles("-0000000000000016-", 1)
-		stop()
-		forger.reference.State.Head().Hash, source.GetCommitted().Hash = checkpoint.Hash, checkpoint.Hash
-		forger.appendBlocks(3)
-		source.AdvanceToTip()
-		stop = forger.startArchiver(source, true)
-		forger.waitForFiles("/snapshot-markers/", 1)
-		stop()
-		f.copyObjects(forger, "/snapshot")
-		f.copyObjects(forger, "/0000000000000016-")
-		removeFiles(t, f.listFiles(fmt.Sprintf("%016x-", f.reference.Results[10].Block.Header.Time))...) // The honest snapshot.
-
+		forgedHash := f.addForgedSnapshot(checkpoint, hasEpochChanges)
 		node := f.newNode()
 		for range 2 {
-			_, err := f.runRestore(node, checkpoint)
-			require.ErrorContains(t, err, "its committees do not continue that of the checkpoint")
+			result, err := f.runRestore(node, checkpoint)
+			require.ErrorContains(t, err, "its committees do not continue that of the checkpoint", "%+v", result)
+			require.Equal(t, forgedHash, node.GetCommitted().Hash)
+		}
+
+		// A restore that cannot list or read the snapshot replays the honest blocks, and no forged one.
+		first := f.config.Copies[0]
+		for _, prefix := range []string{"/snapshot-markers/", "/snapshots/"} {
+			f.config.Copies[0] = failingStore{first, prefix}
+			node := f.newNode()
+			result, err := f.runRestore(node, checkpoint)
+			require.NoError(t, err, prefix)
+			require.Zero(t, result.SnapshotHeight)
+			require.NotEmpty(t, result.Warnings)
+			require.Equal(t, checkpoint.Hash, node.LosePower().GetCommitted().Hash)
 		}
 	}
+}
+
+// An archiver repeats a failed upload with a snapshot of its newest block.
+func TestRestorePrefersAnHonestSnapshotWithALaterTime(t *testing.T) {
+	f := newFixture(t)
+	f.archiveHistory()
+	removeFiles(t, f.listFiles("/snapshot")...)
+	sibling := f.newSibling()
+	sibling.reference = f.reference
+	source := sibling.newNode()
+	source.AdvanceToTip()
+	stop := sibling.startArchiver(source, true)
+	sibling.waitForFiles("/snapshot-markers/", 1)
+	stop()
+	f.copyObjects(sibling, "/snapshot")
+	checkpoint := &restore.Checkpoint{Height: f.getTipHeight(), Hash: f.reference.State.Head().Hash}
+	f.addForgedSnapshot(checkpoint, false)
+
+	node := f.newNode()
+	result, err := f.runRestore(node, checkpoint)
+	require.NoError(t, err)
+	require.Equal(t, checkpoint.Height, result.SnapshotHeight)
+	require.Equal(t, checkpoint.Hash, node.LosePower().GetCommitted().Hash)
 }
 
 func TestRestoreAcceptsEachCheckpointOfItsChain(t *testing.T) {
