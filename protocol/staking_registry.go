@@ -130,29 +130,9 @@ type Registry struct {
 	// RestartView is 0, or the view of the newest restart order that has taken effect, and selects version 4. Every later epoch begins
 	// with that view, so no vote of an abandoned epoch belongs to it. RestartHeight is the height of the order's block.
 	RestartView, RestartHeight uint64
-	// ExecutedOrders holds, by shard, the restart order with the highest counter that a block of this shard has executed, whether or
-	// not it has taken effect. It ends with the last shard that has one, and selects version 5 unless it is empty.
+	// ExecutedOrders holds every restart order of any shard that a block of this shard has executed, whether or not it has taken
+	// effect. It selects version 5 unless it is empty.
 	ExecutedOrders []ExecutedOrder
-}
-
-// ExecutedOrder is the view of a restart order, and the hash of its content.
-type ExecutedOrder struct {
-	View uint64
-	Hash Hash
-}
-
-// Code implements codec.Value.
-func (o *ExecutedOrder) Code(c *codec.Codec) {
-	c.Varint(&o.View)
-	o.Hash.Code(c)
-}
-
-// GetExecutedOrder returns the zero value if no order of shard has been executed.
-func (r *Registry) GetExecutedOrder(shard ShardID) ExecutedOrder {
-	if int(shard) >= len(r.ExecutedOrders) {
-		return ExecutedOrder{}
-	}
-	return r.ExecutedOrders[shard]
 }
 
 // Code implements codec.Value.
@@ -192,7 +172,7 @@ func (r *Registry) Code(c *codec.Codec) {
 		}
 	}
 	if hasOrders {
-		if codec.List(c, &r.ExecutedOrders, MaxShards, (*ExecutedOrder).Code); len(r.ExecutedOrders) == 0 {
+		if codec.List(c, &r.ExecutedOrders, MaxExecutedOrders, (*ExecutedOrder).Code); len(r.ExecutedOrders) == 0 {
 			c.Failf("registry of version 5 has no executed restart order")
 		}
 	}

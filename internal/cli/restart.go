@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"strconv"
@@ -145,6 +146,7 @@ func newProposeRestartCommand() *cobra.Command {
 		// A restored host's own clock can be as old as its snapshot.
 		order.Counter = max(status.RestartCounter, knownCounter).SelectNext(status.CommitteeTime)
 		order.BlockView, order.BlockHash = uint64(status.NotarizedView), status.RestartBlock
+		rand.Read(order.Nonce[:])
 		return saveRestartOrder(command, outputPath, &order)
 	})
 	command.Flags().StringVar(&outputPath, "output", "restart.json", "write the order to this `file`")
@@ -161,7 +163,7 @@ func newProposeRestartCommand() *cobra.Command {
 			order.LostNodes = append(order.LostNodes, id)
 			return err
 		})
-	command.Flags().Int64Var((*int64)(&knownCounter), "above-counter", 0, "exceed this `counter` of an order that the shard has forgotten")
+	command.Flags().Int64Var((*int64)(&knownCounter), "above-counter", 0, "exceed this `counter`, which only another shard's validators show")
 	command.Flags().BoolVar(&order.IsArchiveLost, "lost-archive", false, "revert any final block that only the archive holds")
 	return command
 }

@@ -52,13 +52,15 @@ type Content struct {
 	LostNodes []protocol.PublicKey `json:"lost_nodes,omitempty"`
 	// IsArchiveLost says the same of the shard's archive.
 	IsArchiveLost bool `json:"is_archive_lost,omitempty"`
+	// Nonce is random, so that the order's hash differs from that of a forgotten one with equal fields. It is zero before version 5.
+	Nonce protocol.Hash `json:"nonce,omitzero"`
 }
 
 func (o *Content) hasLosses() bool { return len(o.LostNodes) > 0 || o.IsArchiveLost }
 
 // Code implements codec.Value.
 func (o *Content) Code(c *codec.Codec) {
-	isExtended := c.ExtensibleTag(tagOrder, o.hasLosses())
+	extensionCount := c.VersionedTag(tagOrder, o.hasLosses(), o.Nonce != protocol.Hash{})
 	o.Network.Code(c)
 	o.Shard.Code(c)
 	c.Varint(&o.Epoch)
@@ -66,10 +68,15 @@ func (o *Content) Code(c *codec.Codec) {
 	c.Varint(&o.BlockView)
 	o.BlockHash.Code(c)
 	codec.List(c, &o.StalledShards, protocol.MaxShards, (*protocol.ShardID).Code)
-	if isExtended {
+	if extensionCount >= 1 {
 		codec.List(c, &o.LostNodes, MaxLostNodes, (*protocol.PublicKey).Code)
-		if c.Bool(&o.IsArchiveLost); !o.hasLosses() {
+		if c.Bool(&o.IsArchiveLost); !o.hasLosses() && extensionCount == 1 {
 			c.Failf("restart order of version 2 names nothing as lost")
+		}
+	}
+	if extensionCount >= 2 {
+		if o.Nonce.Code(c); o.Nonce == (protocol.Hash{}) {
+			c.Failf("restart order of version 3 has no nonce")
 		}
 	}
 }

@@ -116,7 +116,8 @@ func (r *Restore) checkBlockTime() error {
 	return nil
 }
 
-// checkRestartHeight refuses a complete snapshot that continues, after a restart ceremony, from below the committed block.
+// checkRestartHeight refuses a complete snapshot that continues, after a restart ceremony, from below the committed block, or that
+// lacks one of its orders.
 func (r *Restore) checkRestartHeight() error {
 	if r.state == nil {
 		return nil
@@ -125,6 +126,11 @@ func (r *Restore) checkRestartHeight() error {
 	if restored.RestartView > committed.Registry.RestartView && restored.RestartHeight < committed.Header.Height {
 		return fmt.Errorf("%w: a restart ceremony has continued after block %d, and has abandoned the committed block %d",
 			ledger.ErrInvalidSnapshot, restored.RestartHeight, committed.Header.Height)
+	}
+	for _, order := range committed.Registry.ExecutedOrders {
+		if restored.FindExecutedOrder(order.Hash) == nil {
+			return fmt.Errorf("%w: its branch has not executed the restart order %s", ledger.ErrInvalidSnapshot, order.Hash)
+		}
 	}
 	return nil
 }

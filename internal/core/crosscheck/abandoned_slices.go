@@ -46,13 +46,13 @@ func (c *Checker) matchOrders(shard protocol.ShardID, predicate func(*orderRecor
 }
 
 // IsAbandoned reports whether a recorded restart order may abandon the block of source. That includes the ancestors of the order's
-// block, which look like the blocks of a fork.
+// block, which look like the blocks of a fork, and a block for which IsBranchUnconfirmed holds.
 func (c *Checker) IsAbandoned(source *protocol.CertifiedHeader) bool {
 	vote := &source.Certificate.Vote
 	return c.matchOrders(vote.Shard, func(record *orderRecord) bool {
 		return (record.precedesRestart(source) && vote.HeaderHash != record.BlockHash) ||
 			(vote.Shard != record.Shard && min(vote.View, getViewPosition(c.credited[vote.Shard]).view) < record.view)
-	})
+	}) || c.IsBranchUnconfirmed(source)
 }
 
 // isReverted reports whether a recorded restart order, unless it is revoked, reverts the block of source.
@@ -91,8 +91,7 @@ func (c *Checker) requestRevocations() {
 		for _, shard := range record.listAffectedShards() {
 			if check := record.revocations[shard]; check.needsCheck {
 				check.needsCheck = false
-				ownMembers := c.config.Chain.GetCommitted().Committee.Directory.NodeKeys
-				for _, id := range slices.Concat(c.config.Directory.GetCommittee(shard).Directory.NodeKeys, ownMembers) {
+				for _, id := range c.listRespondents(shard) {
 					c.sendMessage(id, &message{isRequest: true, order: record.Order, isRevocationRequest: true, affectedShard: shard})
 				}
 			}
@@ -133,7 +132,7 @@ func (c *Checker) serveRevocation(requester peer.ID, order *ceremony.Order) {
 		return
 	}
 	record := cmp.Or(c.findOrder(protocol.HashValue(&order.Content)), newOrderRecord(order))
-	hasContinued := order.Shard != c.shard && c.hasExecuted(record)
+	hasContinued := (order.Shard != c.shard && c.hasExecuted(record)) || (order.Shard == c.shard && record.isRevoked())
 	isOutlived := record.isOutlivedBy(c.config.Chain.Tip())
 	c.runForPeer(requester, func() {
 		// The tip is no longer below the order's view once the shard has adopted that view.
@@ -151,8 +150,19 @@ func (c *Checker) passOnRevocation(requester peer.ID, record *orderRecord, shard
 	}
 }
 
-// handleRevocation also accepts the result of a third of this shard's stake. Members that disagree would otherwise reject each other's
-// proposals for as long as the affected shard lacks its quorum.
+// listRespondents returns the nodes whose statements about shard count for isAttested.
+func (c *Checker) listRespondents(shard protocol.ShardID) []peer.ID {
+	ownMembers := c.config.Chain.GetCommitted().Committee.Directory.NodeKeys
+	return slices.Concat(c.config.Directory.GetCommittee(shard).Directory.NodeKeys, ownMembers)
+}
+
+// isAttested reports whether a quorum of shard has made a statement, or a third of this shard's stake has passed it on. Members that
+// disagree would otherwise reject each other's proposals for as long as shard lacks its quorum.
+func (c *Checker) isAttested(shard protocol.ShardID, hasStated func(peer.ID) bool) bool {
+	return protocol.IsQuorum(c.sumStake(shard, hasStated)) ||
+		protocol.IntersectsQuorums(sumMemberStake(c.config.Chain.GetCommitted().Committee, hasStated))
+}
+
 func (c *Checker) handleRevocation(from peer.ID, shard protocol.ShardID, response *message) {
 	if shard == c.shard {
 		shard = response.affectedShard
@@ -163,8 +173,6 @@ func (c *Checker) handleRevocation(from peer.ID, shard protocol.ShardID, respons
 	}
 	if check := record.revocations[shard]; check != nil && !slices.Contains(check.revokers, from) {
 		check.revokers = append(check.revokers, from)
-		isRevoker := func(id peer.ID) bool { return slices.Contains(check.revokers, id) }
-		check.isProved = check.isProved || protocol.IsQuorum(c.sumStake(shard, isRevoker)) ||
-			protocol.IntersectsQuorums(sumMemberStake(c.config.Chain.GetCommitted().Committee, isRevoker))
+		check.isProved = check.isProved || c.isAttested(shard, func(id peer.ID) bool { return slices.Contains(check.revokers, id) })
 	}
 }

@@ -38,7 +38,7 @@ func (c *Checker) requestRestartProof() {
 func (c *Checker) checkRestartProof(source peer.ID, response *message) {
 	records, shown, tip := c.listRevertingOrders(), response.header, c.config.Chain.Tip()
 	records = slices.DeleteFunc(records, func(record *orderRecord) bool {
-		return shown == nil || shown.Header.Epoch != record.Epoch || shown.Certificate.Vote.View < record.view
+		return shown == nil || shown.Header.Epoch != record.Epoch || shown.Certificate.Vote.View < record.view || c.isForeignNode(source)
 	})
 	if len(records) == 0 {
 		return

@@ -83,6 +83,9 @@ func TestOutboxProofOfAnAbandonedEpochIsIgnored(t *testing.T) {
 	f.checker.outboxQueries[1].proof = proof
 	for view, isAccepted := range map[uint64]bool{1: false, record.view: true} {
 		proof.Source.Certificate.Vote = protocol.Vote{Shard: 1, Epoch: 1, View: view}
+		record.confirmedRegistries = nil
+		require.Nil(t, f.checker.GetOutboxProof(1), "it may follow a forgotten order")
+		record.confirmedRegistries = registryHashes{proof.Source.Header.RegistryHash}
 		require.Equal(t, isAccepted, f.checker.GetOutboxProof(1) != nil)
 	}
 }

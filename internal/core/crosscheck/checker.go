@@ -147,6 +147,7 @@ func (c *Checker) getDocument() *protocol.StakeDocument {
 }
 
 func (c *Checker) sendMessage(to peer.ID, sent *message) {
+	sent.lineage = c.getLineage()
 	c.config.Network.Send(to, peer.TopicDirectory, codec.Encode(sent))
 }
 
@@ -171,7 +172,7 @@ func (c *Checker) Handle(now time.Time, from peer.ID, payload []byte) error {
 	if err := codec.Decode(payload, received); err != nil {
 		return err
 	}
-	c.recordRejoin(from, received.header)
+	c.recordRejoin(from, received)
 	c.recordOrder(now, received.requesterOrder)
 	record := c.recordOrder(now, received.order)
 	if err := c.dispatchMessage(now, from, shard, received, record); err != nil {
@@ -187,6 +188,10 @@ func (c *Checker) dispatchMessage(now time.Time, from peer.ID, shard protocol.Sh
 	case shard == c.shard && received.closedBranch != nil:
 		err = c.handleClosedBranch(received.closedBranch)
 	case c.evidence != nil:
+	case received.branchOrderHash != nil && received.isRequest:
+		c.serveBranch(from, shard, received)
+	case received.branchOrderHash != nil:
+		c.recordBranch(now, from, shard, received)
 	case shard == c.shard && received.haltedHeight != nil:
 		c.serveClosedBranch(from, received.epoch, *received.haltedHeight)
 	case shard == c.shard && received.revokedOrderHash != nil && received.affectedShard == c.shard:
@@ -297,6 +302,7 @@ func (c *Checker) runForPeer(id peer.ID, work, done func()) {
 // random peer of its shard, or after a halt its evidence to all of them.
 func (c *Checker) Tick(now time.Time) time.Time {
 	c.tickedAt = now
+	c.notePassedOrders()
 	if ahead := c.aheadHeader; ahead != nil &&
 		(ahead.Header.Height <= c.config.Chain.GetCommitted().Header.Height || ahead.Header.Epoch < c.getDocument().Epoch) {
 		c.aheadHeader = nil
@@ -314,7 +320,7 @@ func (c *Checker) Tick(now time.Time) time.Time {
 		}
 		c.maintainOrders(now)
 	}
-	return peer.PickEarliest(c.exchangeAt, c.tickQuery(now), c.tickSurvey(now), c.tickBypassCheck(now))
+	return peer.PickEarliest(c.exchangeAt, c.tickQuery(now), c.tickSurvey(now), c.tickBypassCheck(now), c.tickBranchCheck(now))
 }
 
 func (c *Checker) buildRequest() *message {

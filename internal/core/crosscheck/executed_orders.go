@@ -9,15 +9,18 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// Every shard executes every restart order in a block, and its registry keeps each shard's highest counter. So a state shows whether
+// Every shard executes every restart order in a block, and its registry keeps the order's hash. So a state shows whether
 // it follows an order, also after a snapshot, and no block that an order has abandoned does:
 //   - A shard that has executed its own order below the order's view has bypassed it.
 //   - Another shard confirms an order once it has executed it, which shows that its cursor is current.
 //   - A shard that an order names as stalled confirms it earlier. The block that executes it then needs a proof of the inbox.
 
 func (r *orderRecord) isExecutedBy(version *ledger.Version) bool {
-	registry := version.Registry
-	return registry.GetExecutedOrder(r.Shard).View >= r.view || (r.Shard == version.Header.Shard && registry.RestartView >= r.view)
+	return r.isListedBy(version) || (r.Shard == version.Header.Shard && version.Registry.RestartView >= r.view)
+}
+
+func (r *orderRecord) isListedBy(version *ledger.Version) bool {
+	return version.Registry.FindExecutedOrder(r.hash) != nil
 }
 
 func (c *Checker) isApproved(record *orderRecord) bool {
@@ -40,7 +43,7 @@ func (c *Checker) hasExecuted(record *orderRecord) bool {
 // FindUnexecutedOrder returns the notice of the newest order that the committed state has yet to execute.
 func (c *Checker) FindUnexecutedOrder() (_ protocol.Notice, isFound bool) {
 	for _, record := range slices.Backward(c.orders) {
-		if !record.isExecutedBy(c.config.Chain.GetCommitted()) && c.isApproved(record) {
+		if !record.isListedBy(c.config.Chain.GetCommitted()) && c.isApproved(record) {
 			return protocol.Notice{RestartOrder: codec.Encode(record.Order)}, true
 		}
 	}
@@ -62,8 +65,9 @@ func (c *Checker) GetHighestCounter() ceremony.Counter {
 
 // isSuperseded reports whether another order of the same shard, recorded or executed by version, has at least the counter of record.
 func (c *Checker) isSuperseded(record *orderRecord, version *ledger.Version) bool {
-	executed := version.Registry.GetExecutedOrder(record.Shard)
-	return (executed.View >= record.view && executed.Hash != record.hash) || slices.ContainsFunc(c.orders, func(other *orderRecord) bool {
+	return slices.ContainsFunc(version.Registry.ExecutedOrders, func(other protocol.ExecutedOrder) bool {
+		return other.Shard == record.Shard && other.View >= record.view && other.Hash != record.hash
+	}) || slices.ContainsFunc(c.orders, func(other *orderRecord) bool {
 		return other.Shard == record.Shard && other.view >= record.view && other.hash != record.hash
 	})
 }
@@ -72,10 +76,10 @@ func (c *Checker) isSuperseded(record *orderRecord, version *ledger.Version) boo
 // below the order's.
 func (c *Checker) mayConfirm(record *orderRecord) bool {
 	committed := c.config.Chain.GetCommitted()
-	ownView := max(committed.Registry.RestartView, committed.Registry.GetExecutedOrder(c.shard).View)
+	ownView := max(committed.Registry.RestartView, committed.Registry.GetHighestOrderView(c.shard))
 	isStalled := slices.Contains(record.StalledShards, c.shard) && ownView < record.view
 	return record.isSaved && !record.isRevoked() && !c.isSuperseded(record, committed) &&
-		(isStalled || committed.Registry.GetExecutedOrder(record.Shard).Hash == record.hash) &&
+		(isStalled || record.isListedBy(committed)) &&
 		(c.config.MayConfirmOrder == nil || c.config.MayConfirmOrder(c.tickedAt, record.Order))
 }
 
@@ -107,5 +111,5 @@ func (c *Checker) ListRestartedShards(parent *ledger.Version) (shards []protocol
 
 func (c *Checker) awaitsInboxProof(record *orderRecord, version *ledger.Version) bool {
 	return record.Shard != c.shard && slices.Contains(record.StalledShards, c.shard) && !record.isRevoked() &&
-		!record.isExecutedBy(version) && !c.isOutdated(record) && getViewPosition(c.credited[record.Shard]).view < record.view
+		!record.isExecutedBy(version) && !c.isOutdated(record)
 }

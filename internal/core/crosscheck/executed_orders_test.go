@@ -44,7 +44,10 @@ func TestSliceOfALaterEpochBelowAnOrdersViewIsRefused(t *testing.T) {
 	require.True(t, f.checker.IsAbandoned(abandoned))
 	kept := *abandoned
 	kept.Certificate.Vote.View = record.view
+	require.True(t, f.checker.IsAbandoned(&kept), "it may follow a forgotten order")
+	record.confirmedRegistries = registryHashes{kept.Header.RegistryHash}
 	require.False(t, f.checker.IsAbandoned(&kept))
+	require.True(t, f.checker.IsAbandoned(abandoned))
 
 	record.revocations[1].isProved = true
 	f.checker.saveOrders()

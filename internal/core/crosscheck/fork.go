@@ -142,6 +142,9 @@ func (c *Checker) findResolvingOrder(evidence *Evidence) *orderRecord {
 func (c *Checker) isResolved(evidence *Evidence) bool {
 	tip, first, second := c.config.Chain.Tip(), &evidence.First.Certified.Header, &evidence.Second.Certified.Header
 	lowerView, higherView := evidence.getViews()
+	if c.isDeclaredLost(lowerView) {
+		return false
+	}
 	if record := c.findResolvingOrder(evidence); record != nil {
 		isTipCompared := tip != nil && (tip.Header == *first || tip.Header == *second)
 		return !isTipCompared || tip.Certificate.Vote.View >= record.view || higherView < record.view
@@ -155,7 +158,7 @@ func (c *Checker) haltNode(source peer.ID, evidence *Evidence) {
 	switch {
 	case c.evidence != nil, epoch < c.firstOpenEpoch:
 	case c.config.Chain.Tip() == nil && epoch < c.config.Directory.GetCommittee(c.shard).Document.Epoch:
-	case c.isResolved(evidence):
+	case c.isResolved(evidence), c.isForeignNode(source):
 		if !c.abandonedPeers[source] {
 			c.abandonedPeers[source] = true
 			c.config.Logger.Warn("a peer holds a history that a restart ceremony has abandoned",

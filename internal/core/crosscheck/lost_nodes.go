@@ -13,11 +13,14 @@ import (
 type lostNodeChecks struct {
 	rejoinedNodes []peer.ID
 	requestedAt   map[peer.ID]time.Time
+	// isForeign is, by node that has sent a message, whether its last lineage has another order in place of this one.
+	isForeign map[peer.ID]bool
+	wasPassed bool // See notePassedOrders.
 }
 
 // hasPassedOrder reports whether record is of this shard, and this node can no longer adopt the blocks that it reverts.
 func (c *Checker) hasPassedOrder(record *orderRecord) bool {
-	return record.Shard == c.shard && !record.isRevoked() && (c.hasExecuted(record) || c.refusesSkippedViews(record))
+	return record.Shard == c.shard && !record.isRevoked() && (record.wasPassed || c.hasExecuted(record) || c.refusesSkippedViews(record))
 }
 
 // refusesSkippedViews reports whether this validator is in the epoch of record, and has signed it or holds its notarization.
@@ -38,11 +41,14 @@ func (c *Checker) awaitsRejoin(record *orderRecord, id peer.ID) bool {
 		c.getDocument().Epoch <= record.Epoch+protocol.UnbondingEpochs && c.hasPassedOrder(record)
 }
 
-// MayHoldAbandonedEpoch reports whether the consensus messages of id must be dropped, and then asks for its tip. Until it has the
-// first new block, this validator would take such a message for proof that it has fallen behind.
-func (c *Checker) MayHoldAbandonedEpoch(now time.Time, id peer.ID) bool {
+// MayHoldAbandonedBranch reports whether a message of id on topic must be dropped, and then asks for its tip. Until it has the first
+// new block, a validator would take a consensus message for proof that it has fallen behind. It would also adopt the blocks after a
+// forgotten order, whose views are not below that of its own.
+func (c *Checker) MayHoldAbandonedBranch(now time.Time, id peer.ID, topic peer.Topic) bool {
 	for _, record := range c.orders {
-		if c.awaitsRejoin(record, id) {
+		isForeign, isKnown := record.isForeign[id]
+		if ((topic == peer.TopicConsensus || topic == peer.TopicNotice) && c.awaitsRejoin(record, id)) ||
+			((topic == peer.TopicSync || topic == peer.TopicFeed) && (isForeign || !isKnown) && c.excludesNode(record, id)) {
 			if now.Sub(record.requestedAt[id]) >= retry.MinTimeout {
 				record.requestedAt[id] = now
 				request := c.buildRequest()
@@ -55,10 +61,14 @@ func (c *Checker) MayHoldAbandonedEpoch(now time.Time, id peer.ID) bool {
 	return false
 }
 
-// recordRejoin takes the tip, which may be nil, that a peer has shown.
-func (c *Checker) recordRejoin(from peer.ID, shown *protocol.CertifiedHeader) {
+// recordRejoin takes the lineage and the tip, which may be nil, that a peer has shown.
+func (c *Checker) recordRejoin(from peer.ID, received *message) {
 	for _, record := range c.orders {
-		if shown != nil && c.awaitsRejoin(record, from) &&
+		if record.Shard != c.shard || !slices.Contains(record.LostNodes, from) {
+			continue
+		}
+		record.isForeign[from] = received.lineage.replacesOrder(record)
+		if shown := received.header; shown != nil && c.awaitsRejoin(record, from) && !c.isForeignNode(from) &&
 			(shown.Certificate.Vote.View >= record.view || shown.Header == c.config.Chain.GetCommitted().Header) {
 			record.rejoinedNodes = append(record.rejoinedNodes, from)
 		}

@@ -15,7 +15,7 @@ func TestLostNodeIsIgnoredInLaterEpochsUntilItShowsTheNewBranch(t *testing.T) {
 	abandoned := f.branch.CertifyHeight(5)
 	order := f.buildOrderAt(3, func(order *ceremony.Order) { order.LostNodes = []peer.ID{gatewayID} })
 	f.checker.orders = append(f.checker.orders, newOrderRecord(order))
-	require.False(t, f.checker.MayHoldAbandonedEpoch(f.Now, gatewayID))
+	require.False(t, f.checker.MayHoldAbandonedBranch(f.Now, gatewayID, peer.TopicConsensus))
 	f.Reference.CloseEpoch()
 	f.AdvanceToTip()
 	notices := []protocol.Notice{{RestartOrderHash: &protocol.Hash{1}, RestartView: order.Counter.GetView()}}
@@ -25,8 +25,8 @@ func TestLostNodeIsIgnoredInLaterEpochsUntilItShowsTheNewBranch(t *testing.T) {
 	require.NoError(t, f.Import(block))
 	require.NoError(t, f.Finalize(f.Now, new(f.Reference.Network.SignVote(vote, &f.GetCommitted().Committee.Document))))
 	require.NoError(t, f.receiveMessage(gatewayID, &message{header: abandoned}))
-	require.True(t, f.checker.MayHoldAbandonedEpoch(f.Now, gatewayID))
-	require.False(t, f.checker.MayHoldAbandonedEpoch(f.Now, peer.ID{2}))
+	require.True(t, f.checker.MayHoldAbandonedBranch(f.Now, gatewayID, peer.TopicConsensus))
+	require.False(t, f.checker.MayHoldAbandonedBranch(f.Now, peer.ID{2}, peer.TopicConsensus))
 	require.NoError(t, f.receiveMessage(gatewayID, &message{header: f.Tip()}))
-	require.False(t, f.checker.MayHoldAbandonedEpoch(f.Now, gatewayID))
+	require.False(t, f.checker.MayHoldAbandonedBranch(f.Now, gatewayID, peer.TopicConsensus))
 }

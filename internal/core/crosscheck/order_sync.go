@@ -14,7 +14,8 @@ import (
 // A validator cannot tell whether its OrdersFileName is current. So after each start it votes for no slice until it has the orders
 // of a quorum, and of a third with intact signer directories. Each intersects the quorum that has confirmed any order.
 
-// maxKnownOrders leaves room for as many orders that the requester cannot verify as it can store.
+// maxKnownOrders leaves room for as many orders that the requester cannot verify as it can store. It exceeds
+// protocol.MaxExecutedOrders.
 const maxKnownOrders = 2 * maxOrdersPerShard * protocol.MaxShards
 
 type orderHashes []protocol.Hash

@@ -38,12 +38,15 @@ type orderRecord struct {
 	revocations map[protocol.ShardID]*revocation
 	lostNodeChecks
 	bypassCheck
+	branchCheck
 }
 
 func newOrderRecord(order *ceremony.Order) *orderRecord {
 	record := &orderRecord{
 		Order: order, hash: protocol.HashValue(&order.Content), view: order.Counter.GetView(),
-		revocations: map[protocol.ShardID]*revocation{}, lostNodeChecks: lostNodeChecks{requestedAt: map[peer.ID]time.Time{}},
+		revocations:    map[protocol.ShardID]*revocation{},
+		lostNodeChecks: lostNodeChecks{requestedAt: map[peer.ID]time.Time{}, isForeign: map[peer.ID]bool{}},
+		branchCheck:    branchCheck{claimedRegistries: map[peer.ID]registryHashes{}},
 	}
 	for _, shard := range record.listAffectedShards() {
 		record.revocations[shard] = new(revocation)
@@ -86,6 +89,12 @@ func (c *Checker) recordOrder(now time.Time, order *ceremony.Order) *orderRecord
 	record := newOrderRecord(order)
 	if known := c.findOrder(record.hash); known != nil {
 		return known
+	}
+	// The first new block could otherwise take the restart marker of a forgotten order with the same counter.
+	if slices.ContainsFunc(c.orders, func(known *orderRecord) bool {
+		return known.Shard == order.Shard && known.view == record.view && !c.hasExecuted(known) && known.wasPassed
+	}) {
+		return nil
 	}
 	ofShard := slices.DeleteFunc(slices.Clone(c.orders), func(known *orderRecord) bool { return known.Shard != order.Shard })
 	isFull := len(ofShard) >= maxOrdersPerShard

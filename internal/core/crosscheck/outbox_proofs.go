@@ -62,10 +62,10 @@ type outboxQuery struct {
 }
 
 // GetOutboxProof returns the newest verified response of source to RequestOutboxProof, or nil. It omits one that a recorded
-// restart order reverts, or that is older than the cursor of source.
+// restart order reverts, whose branch is unconfirmed, or that is older than the cursor of source.
 func (c *Checker) GetOutboxProof(source protocol.ShardID) *OutboxProof {
 	proof, cursor := c.outboxQueries[source].proof, c.getProvedCursor(source)
-	if proof == nil || c.isReverted(&proof.Source) ||
+	if proof == nil || c.isReverted(&proof.Source) || c.IsBranchUnconfirmed(&proof.Source) ||
 		(cursor != nil && !proof.Source.Header.IsClosing() && isEarlier(&proof.Source, &cursor.Tip)) {
 		return nil
 	}

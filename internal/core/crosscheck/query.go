@@ -124,7 +124,7 @@ func (c *Checker) handleResponse(now time.Time, from peer.ID, shard protocol.Sha
 		response.header = nil
 	}
 	c.checkRestartProof(from, response)
-	if c.compareHeader(from, response.header); c.isOfAbandonedEpoch(response.header) {
+	if c.compareHeader(from, response.header); c.isOfAbandonedEpoch(response.header) || c.isForeignNode(from) {
 		response.header = nil
 	}
 	if response.epoch != document.Epoch {

@@ -74,7 +74,7 @@ func TestRestartNoticeAppendsOneMarkerBeforeTheTransfers(t *testing.T) {
 	requireSupply(t, source, destination)
 }
 
-func TestRestartOrderRaisesOnlyTheCounterOfItsShard(t *testing.T) {
+func TestRegistryListsEachRestartOrderOnce(t *testing.T) {
 	chain, _ := newChains(t, ledgertest.Options{})
 	buildNotice := func(shard protocol.ShardID, counter ceremony.Counter, keys []protocol.PublicKey) protocol.Notice {
 		order := &ceremony.Order{Content: ceremony.Content{Network: chain.Network.ID, Shard: shard, Counter: counter}}
@@ -91,7 +91,7 @@ func TestRestartOrderRaisesOnlyTheCounterOfItsShard(t *testing.T) {
 			buildNotice(1, 2*counter, nil), buildNotice(protocol.MaxShards, counter, keys), {RestartOrder: []byte("no order")},
 			buildNotice(1, -counter, keys),
 		},
-		staking.ErrStaleNotice: {valid, buildNotice(1, counter/2, keys)},
+		staking.ErrStaleNotice: {valid},
 	} {
 		result := chain.AppendBlock(protocol.Body{Notices: append([]protocol.Notice{valid}, notices...)})
 		for _, err := range result.SkippedNotices[len(result.SkippedNotices)-len(notices):] {
@@ -99,10 +99,12 @@ func TestRestartOrderRaisesOnlyTheCounterOfItsShard(t *testing.T) {
 		}
 		require.NoError(t, codec.Decode(codec.Encode(result.Block), new(protocol.Block)))
 	}
+	chain.AppendBlock(protocol.Body{Notices: []protocol.Notice{buildNotice(1, counter/2, keys)}})
 	var registry protocol.Registry
 	require.NoError(t, codec.Decode(codec.Encode(chain.State.Head().Registry), &registry))
-	require.Equal(t, counter.GetView(), registry.GetExecutedOrder(1).View)
-	require.Zero(t, registry.GetExecutedOrder(0))
+	require.Equal(t, counter.GetView(), registry.GetHighestOrderView(1))
+	require.Len(t, registry.ExecutedOrders, 2, "a higher order does not imply a lower one")
+	require.Zero(t, registry.GetHighestOrderView(0))
 	require.Zero(t, registry.RestartView)
 	require.Empty(t, parent.Registry.ExecutedOrders)
 }

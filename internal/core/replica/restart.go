@@ -120,7 +120,9 @@ func (a *application) checkSliceSources(proposed []protocol.Slice) error {
 		return consensus.ErrNotReady
 	}
 	for index := range proposed {
-		if source := &proposed[index].Source; a.checker.IsAbandoned(source) {
+		if source := &proposed[index].Source; a.checker.IsBranchUnconfirmed(source) {
+			return consensus.ErrNotReady
+		} else if a.checker.IsAbandoned(source) {
 			return fmt.Errorf("the slice of shard %d at height %d precedes a restart order", source.Header.Shard, source.Header.Height)
 		}
 	}

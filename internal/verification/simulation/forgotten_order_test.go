@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/health"
+	"github.com/nalora/nalora/protocol/ceremony"
 )
 
 // The snapshots of two shards precede a ceremony of the second, whose counter is ahead of the clock. So the blocks of its lost node
@@ -104,8 +106,8 @@ func startWorldAfterCeremony(t *testing.T) *shard {
 
 // countBlocksAfterForgottenOrder rolls both shards back past a ceremony of s, whose writer's clock is off by timeError, and holds another.
 // It returns how many blocks the second shard then adds to the reverted credits of a lost validator. That validator and a lagging one
-// hold a third of complete vote logs, so their shard needs no ceremony. hasAboveCounter stands for --above-counter.
-func countBlocksAfterForgottenOrder(t *testing.T, s *shard, timeError time.Duration, hasAboveCounter bool) uint64 {
+// hold a third of complete vote logs, so their shard needs no ceremony.
+func countBlocksAfterForgottenOrder(t *testing.T, s *shard, timeError time.Duration) uint64 {
 	t.Helper()
 	if s.branches == nil {
 		s.branches = newBranchRecord(len(s.shards))
@@ -135,9 +137,7 @@ func countBlocksAfterForgottenOrder(t *testing.T, s *shard, timeError time.Durat
 	order := s.validators[0].proposeRestart()
 	order.StalledShards = append(order.StalledShards, destination.id)
 	order.LostNodes = append(order.LostNodes, destination.validators[0].proposeRestart().LostNodes...)
-	if hasAboveCounter {
-		order.Counter = forgottenCounter.SelectNext(s.validators[0].getTime())
-	}
+	require.LessOrEqual(t, order.Counter, forgottenCounter)
 	order.Approve(s.unionKey)
 	s.restartWithOrder(order, s.validators...)
 	s.RunFor(4 * time.Second)
@@ -147,13 +147,100 @@ func countBlocksAfterForgottenOrder(t *testing.T, s *shard, timeError time.Durat
 	return max(lagging.getHeight(), lostHeight) - lostHeight
 }
 
-func TestOrderAboveAForgottenCounterKeepsCreditsReverted(t *testing.T) {
-	t.Run("fast clock", func(t *testing.T) {
-		t.Parallel()
-		assert.Zero(t, countBlocksAfterForgottenOrder(t, startQuietWorld(t, 18, 24*time.Hour), time.Hour, true))
-	})
-	t.Run("recent ceremony", func(t *testing.T) {
-		t.Parallel()
-		assert.Zero(t, countBlocksAfterForgottenOrder(t, startWorldAfterCeremony(t), 0, true))
-	})
+func TestForgottenOrderAheadOfTheClockKeepsCreditsReverted(t *testing.T) {
+	t.Parallel()
+	assert.Zero(t, countBlocksAfterForgottenOrder(t, startQuietWorld(t, 18, 24*time.Hour), time.Hour))
+}
+
+// All clocks are correct. The forgotten order is one step above the preceding one, and so is the next.
+func TestForgottenOrderAfterARecentCeremonyKeepsCreditsReverted(t *testing.T) {
+	t.Parallel()
+	assert.Zero(t, countBlocksAfterForgottenOrder(t, startWorldAfterCeremony(t), 0))
+}
+
+// forgetCeremony rolls every node of both shards but lost back past a ceremony of s, whose writer's clock is an hour ahead. It returns
+// once s has certified another order, whose counter is lower by counterDistance. The first new block does not exist yet.
+func (s *shard) forgetCeremony(t *testing.T, lost *host, counterDistance time.Duration) (reconnectLost func()) {
+	t.Helper()
+	s.branches = newBranchRecord(len(s.shards))
+	destination := s.shards[1]
+	restored := slices.DeleteFunc(slices.Concat(s.validators, s.gateways, destination.validators, destination.gateways),
+		func(h *host) bool { return h == lost })
+	s.declareLogsRestored()
+	backUpHosts(restored...)
+	s.startCeremonyWithTimeError(time.Hour, destination)
+	forgottenCounter := s.validators[0].restartOrder.Counter
+	s.RunFor(8 * time.Second)
+	require.Greater(t, lost.getChannel(destination.id).Outbox.Size, destination.validators[0].getChannel(s.id).Inbox.Size)
+	reconnectLost = s.disconnectHosts(lost)
+	for _, h := range s.validators {
+		h.restartOrder = nil
+	}
+	restoreDisks(restored...)
+	s.RunFor(5 * time.Second)
+	destination.startCeremony(s.id)
+	s.RunFor(4 * time.Second)
+	order := s.validators[0].proposeRestart()
+	order.Counter = forgottenCounter - ceremony.Counter(counterDistance.Microseconds())
+	order.Approve(s.unionKey)
+	s.restartWithOrder(order, slices.DeleteFunc(slices.Clone(s.validators), func(h *host) bool { return h == lost })...)
+	first := s.validators[0]
+	for step := 0; first.process == nil || first.getView() <= order.Counter.GetView(); step++ {
+		require.Less(t, step, 5000)
+		s.RunFor(time.Millisecond)
+	}
+	return reconnectLost
+}
+
+// The distances give the forgotten branch the same views as the new one, and those of a later ceremony.
+var counterDistances = []time.Duration{0, 30 * time.Minute}
+
+// The destination hears only the lost validator, before it has credited the new order's restart marker.
+func TestSliceAfterAForgottenOrderIsNotCredited(t *testing.T) {
+	for _, distance := range counterDistances {
+		t.Run(distance.String(), func(t *testing.T) {
+			t.Parallel()
+			s := startQuietWorld(t, 18, 24*time.Hour)
+			lost, destination := s.validators[3], s.shards[1]
+			reconnectLost := s.forgetCeremony(t, lost, distance)
+			endIsolation := s.dropMessages(func(from, to *host) bool {
+				return (from.shard == s && from != lost) != (to.shard == s && to != lost)
+			})
+			inbox := destination.validators[0].getChannel(s.id).Inbox
+			reconnectLost()
+			s.RunFor(10 * time.Second)
+			require.Equal(t, inbox, destination.validators[0].getChannel(s.id).Inbox)
+
+			endIsolation()
+			s.requireProgress(t, slices.Concat(s.validators[:3], destination.validators)...)
+			assert.Greater(t, destination.validators[0].getChannel(s.id).Inbox.Size, inbox.Size)
+		})
+	}
+}
+
+func TestNodeWithAForgottenOrderHaltsAlone(t *testing.T) {
+	for _, distance := range counterDistances {
+		for _, absence := range []time.Duration{0, 15 * time.Second} { // The shard is behind it, and later ahead.
+			for _, isGateway := range []bool{false, true} {
+				t.Run(fmt.Sprint(distance, " ", absence, " ", isGateway), func(t *testing.T) {
+					t.Parallel()
+					s := startQuietWorld(t, 18, 24*time.Hour)
+					lost, destination := s.validators[3], s.shards[1]
+					if isGateway {
+						lost = s.gateways[0]
+					}
+					reconnectLost := s.forgetCeremony(t, lost, distance)
+					s.RunFor(absence)
+					reconnectLost()
+					s.RunFor(10 * time.Second)
+					inboxSize := destination.validators[0].getChannel(s.id).Inbox.Size
+					s.requireProgress(t, slices.Concat(s.validators[:3], destination.validators)...)
+					assert.Equal(t, []health.Code{health.CodeFork}, lost.listConditionCodes())
+					if !isGateway { // The shard has no other gateway, and so no load.
+						assert.Greater(t, destination.validators[0].getChannel(s.id).Inbox.Size, inboxSize)
+					}
+				})
+			}
+		}
+	}
 }

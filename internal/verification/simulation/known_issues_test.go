@@ -57,15 +57,3 @@ func TestKnownIssueCeremonyMissesUnknownNode(t *testing.T) {
 	s.RunFor(4 * time.Second)
 	assert.Nil(knownissue.ExpectFailure(t), s.violation)
 }
-
-// The forgotten order's writer had a clock that was an hour ahead.
-func TestKnownIssueForgottenOrderAheadOfTheClock(t *testing.T) {
-	addedCount := countBlocksAfterForgottenOrder(t, startQuietWorld(t, 18, 24*time.Hour), time.Hour, false)
-	assert.Zero(knownissue.ExpectFailure(t), addedCount, "the shard continues with reverted credits")
-}
-
-// All clocks are correct. The forgotten order is one step above the preceding one, and so is the next.
-func TestKnownIssueForgottenOrderAfterARecentCeremony(t *testing.T) {
-	addedCount := countBlocksAfterForgottenOrder(t, startWorldAfterCeremony(t), 0, false)
-	assert.Zero(knownissue.ExpectFailure(t), addedCount, "the shard continues with reverted credits")
-}

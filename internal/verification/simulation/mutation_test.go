@@ -166,11 +166,19 @@ var scenarioMutations = map[[2]string]mutation{
 	},
 	{".", "TestCeremonyWaitsUntilTheOtherShardHasExecutedTheOrder"}: {
 		name: "order confirmed before its execution", path: "internal/core/crosscheck/executed_orders.go",
-		original: "committed.Registry.GetExecutedOrder(record.Shard).Hash == record.hash", replacement: "true",
+		original: "isStalled || record.isListedBy(committed)", replacement: "isStalled || true",
 	},
 	{".", "TestLostNodeWithViewsAboveTheOrderCreatesNoMoney"}: {
 		name: "view of a stalled shard trusted", path: "internal/core/crosscheck/abandoned_slices.go",
 		original: "min(vote.View, getViewPosition(c.credited[vote.Shard]).view)", replacement: "vote.View",
+	},
+	{".", "TestForgottenOrderAheadOfTheClockKeepsCreditsReverted"}: {
+		name: "higher order taken for a lower one", path: "internal/core/crosscheck/executed_orders.go",
+		original: "FindExecutedOrder(r.hash) != nil", replacement: "GetHighestOrderView(r.Shard) >= r.view",
+	},
+	{".", "TestSliceAfterAForgottenOrderIsNotCredited"}: {
+		name: "branch of a slice unconfirmed", path: "internal/core/crosscheck/source_branch.go",
+		original: "executed != nil && !executed.IsSettled", replacement: "false",
 	},
 	{".", "TestOrderExceedsOneThatOnlyAnotherShardRemembers"}: {
 		name: "forgotten order not reported", path: "internal/core/crosscheck/checker.go",

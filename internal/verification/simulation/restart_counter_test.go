@@ -96,7 +96,7 @@ func TestShardThatBypassesAnOrderAdoptsItsViewInTheNextEpoch(t *testing.T) {
 	order.Approve(s.unionKey)
 	s.restartWithOrder(order, s.validators[:2]...)
 	s.RunFor(2 * time.Second)
-	require.Equal(t, order.Counter.GetView(), other.getFinalizedVersion().Registry.GetExecutedOrder(s.id).View)
+	require.Equal(t, order.Counter.GetView(), other.getFinalizedVersion().Registry.GetHighestOrderView(s.id))
 	endIsolation := s.dropMessages(func(from, to *host) bool { return from.shard != to.shard })
 	reconnectNodes()
 	first := s.validators[0]
@@ -122,7 +122,7 @@ func TestCeremonyWaitsUntilTheOtherShardHasExecutedTheOrder(t *testing.T) {
 	endPartition()
 	s.RunFor(3 * time.Second)
 	s.requireProgress(t, s.validators...)
-	assert.Equal(t, order.Counter.GetView(), other.getFinalizedVersion().Registry.GetExecutedOrder(s.id).View)
+	assert.Equal(t, order.Counter.GetView(), other.getFinalizedVersion().Registry.GetHighestOrderView(s.id))
 }
 
 // Every clock of the committee was restored with its snapshot, so the order is older than the abandoned blocks.

@@ -60,7 +60,7 @@ func (s *shard) requireProgress(t *testing.T, hosts ...*host) {
 	height := hosts[0].getHeight()
 	s.RunFor(certificationLimit)
 	for _, h := range hosts {
-		require.Empty(t, h.listConditionCodes(), h)
+		require.Empty(t, h.listConditionCodes(), "%s: %s", h, h.describeConditions())
 		require.Greater(t, h.getHeight(), height, h)
 	}
 }

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -166,6 +168,7 @@ func (h *host) proposeRestart() *ceremony.Order {
 	return &ceremony.Order{Content: ceremony.Content{
 		Network: s.networkID, Shard: s.id, Epoch: status.Epoch, Counter: status.RestartCounter.SelectNext(h.getTime()),
 		BlockView: uint64(status.NotarizedView), BlockHash: status.RestartBlock, LostNodes: status.AbsentNodes,
+		Nonce: sha256.Sum256(fmt.Append(nil, s.Now())),
 	}}
 }
 

@@ -92,7 +92,7 @@ func (e *execution) executeBody(candidates *protocol.Body, verifySlices BatchVer
 	notices := candidates.Notices
 	if len(notices) > 0 && notices[0].RestartOrderHash != nil && e.rules.AcceptsRestartNotices {
 		e.appendRestartMarkers(*notices[0].RestartOrderHash) // A marker must be the first entry after the order's block.
-		e.staking.RecordRestart(notices[0].RestartView, e.parent.Header.Height)
+		e.staking.RecordRestart(&notices[0], &e.parent.Header)
 		e.result.Block.Body.Notices, notices = []protocol.Notice{notices[0]}, notices[1:]
 	}
 	e.executeSlices(candidates.Slices, verifySlices)

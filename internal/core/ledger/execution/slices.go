@@ -140,5 +140,6 @@ func (e *execution) creditSlice(slice *protocol.Slice) {
 			outboxIndex++
 		}
 	}
+	e.staking.SettleOrders(slice)
 	e.result.Block.Body.Slices = append(e.result.Block.Body.Slices, *slice)
 }

@@ -9,15 +9,34 @@ import (
 	"github.com/nalora/nalora/protocol/codec"
 )
 
-// RecordRestart records a restart order with view, whose block has height.
-func (t *Transition) RecordRestart(view, height uint64) {
-	if view > t.registry.RestartView {
-		registry := t.modifyRegistry()
-		registry.RestartView, registry.RestartHeight = view, height
+// RecordRestart records the restart order of notice, whose block is parent.
+func (t *Transition) RecordRestart(notice *protocol.Notice, parent *protocol.Header) {
+	if notice.RestartView <= t.registry.RestartView {
+		return
+	}
+	registry := t.modifyRegistry()
+	registry.RestartView, registry.RestartHeight = notice.RestartView, parent.Height
+	if t.rules.ExecutesRestartOrders {
+		_ = t.addExecutedOrder(protocol.ExecutedOrder{Shard: parent.Shard, View: notice.RestartView, Hash: *notice.RestartOrderHash})
 	}
 }
 
-// applyRestartOrder takes an encoded ceremony.Order of any shard, and raises that shard's entry of Registry.ExecutedOrders.
+// SettleOrders takes a credited slice. A closing header does not count, because it can be the order's own block, certified again.
+func (t *Transition) SettleOrders(slice *protocol.Slice) {
+	source := &slice.Source
+	if slice.FirstIndex+uint64(len(slice.Entries)) != slice.Channel.Channel.Outbox.Size || source.Header.IsClosing() {
+		return
+	}
+	for index, order := range t.registry.ExecutedOrders {
+		if !order.IsSettled && order.Shard == source.Header.Shard && order.View <= source.Certificate.Vote.View {
+			registry := t.modifyRegistry()
+			registry.ExecutedOrders = slices.Clone(registry.ExecutedOrders)
+			registry.ExecutedOrders[index].IsSettled = true
+		}
+	}
+}
+
+// applyRestartOrder takes an encoded ceremony.Order of any shard, and adds it to Registry.ExecutedOrders.
 func (t *Transition) applyRestartOrder(encoded []byte) error {
 	order := new(ceremony.Order)
 	if err := codec.Decode(encoded, order); err != nil {
@@ -30,17 +49,22 @@ func (t *Transition) applyRestartOrder(encoded []byte) error {
 	if err := order.Counter.Validate(); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidNotice, err)
 	}
-	view := order.Counter.GetView()
-	if executed := t.registry.GetExecutedOrder(order.Shard); view <= executed.View {
-		return fmt.Errorf("%w: the restart order of shard %d has view %d, expected more than %d",
-			ErrStaleNotice, order.Shard, view, executed.View)
-	}
 	if err := order.VerifyApprovals(&t.registry.Union); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidNotice, err)
 	}
+	return t.addExecutedOrder(protocol.ExecutedOrder{
+		Shard: order.Shard, View: order.Counter.GetView(), Hash: protocol.HashValue(&order.Content),
+	})
+}
+
+func (t *Transition) addExecutedOrder(order protocol.ExecutedOrder) error {
+	if t.registry.FindExecutedOrder(order.Hash) != nil {
+		return fmt.Errorf("%w: the restart order %s is already executed", ErrStaleNotice, order.Hash)
+	}
+	if len(t.registry.ExecutedOrders) >= protocol.MaxExecutedOrders {
+		return fmt.Errorf("%w: the registry holds the maximum of %d restart orders", ErrInvalidNotice, protocol.MaxExecutedOrders)
+	}
 	registry := t.modifyRegistry()
-	missingCount := max(0, int(order.Shard)+1-len(registry.ExecutedOrders))
-	registry.ExecutedOrders = slices.Concat(registry.ExecutedOrders, make([]protocol.ExecutedOrder, missingCount))
-	registry.ExecutedOrders[order.Shard] = protocol.ExecutedOrder{View: view, Hash: protocol.HashValue(&order.Content)}
+	registry.ExecutedOrders = append(slices.Clip(registry.ExecutedOrders), order)
 	return nil
 }
