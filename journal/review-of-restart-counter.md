@@ -18,6 +18,8 @@ By reading only, nothing was found in the adoption of a view under deferred exec
 
 ## The open finding
 
+It has since been [fixed](forgotten-orders.md).
+
 A second reading found no small fix. The finding needs no wrong clock: an order within 131 s of another one is ahead of the clock by its step.
 The table shows the blocks that the stalled shard added to reverted credits, in one seed.
 
