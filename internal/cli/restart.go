@@ -163,7 +163,7 @@ func newProposeRestartCommand() *cobra.Command {
 			order.LostNodes = append(order.LostNodes, id)
 			return err
 		})
-	command.Flags().Int64Var((*int64)(&knownCounter), "above-counter", 0, "exceed this `counter`, which only another shard's validators show")
+	command.Flags().Int64Var((*int64)(&knownCounter), "above-counter", 0, "exceed this `counter`, which only another shard shows")
 	command.Flags().BoolVar(&order.IsArchiveLost, "lost-archive", false, "revert any final block that only the archive holds")
 	return command
 }
