@@ -145,3 +145,16 @@ Later hedges alone do not save the full mix. Of a gateway's CPU time, the collec
 
 Question, written before the run: with fewer packets per phone, four direct gateways and redirects from a lagging one (7d92279c), which share of phones holds? Does the gateways' tunnel lose packets because it waits for a core?
 The gateways get the four machines that lose least under a load of packets.
+
+One run of 20 s each. Stolen time under packets reached 69% on machines where a pure CPU load shows little, and it changes within a minute. The load's machines lost 12 to 19% during the runs. A wrong fetch lost the profiles.
+
+| | The mix, gateways at `nice 10` | The mix | 23% phones, at `nice 10` |
+| --- | --- | --- | --- |
+| Settled per second, of 117,000 | **114,970,** and all in the end | 80,852 | 114,854, and all in the end |
+| p50 / p99 within the shard | 263 / 1,794 | 1,848 / not drained | 212 / 1,598 |
+| Across shards | 599 / 1,947 | 1,002 / not drained | 508 / 1,757 |
+| A gateway's machine, %: computing / outside / stolen / idle | 41 / 16 / 8 / 29 | 47 / 16 / 13 / 17 | 37 / 15 / 13 / 29 |
+| Its packets received, and MB sent, per second | 30,908; 182 | 51,521; 144 | 27,144; 175 |
+| `LIVENESS` | Undecided for 36 transfers | **Violated** | Undecided for 248 |
+
+The full mix settles for the first time, but only when the gateway's threads yield to the tunnel's, which does the work of a network card on these machines.
