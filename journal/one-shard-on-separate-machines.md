@@ -100,3 +100,7 @@ The machines were noisy Zen 4, and each figure is one run of 14 s at the peak. T
 
 **The question stays open.** The default build changed no leader under load here, so the rules for slow members are not shown to be the cause. But on small machines self-clocking has no reliable lead over fc9d777, and the goal of 110 and 310 ms is missed.
 Our guess is the leader's fixed work: it sends each block, with its inline batches and the slices of 15 channels, to 24 members and three gateways, and was the least idle machine in the first series. The four series cost 177 core-hours.
+
+## Spread closes, a prefaulted heap and more frequent slices
+
+Question, written before the run: does c166f758 lower the latency of one-core validators against 9a2fd93f, at the peak and near saturation? One shard runs on separate machines, beside 15 light ones.
