@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nalora/nalora/api"
 	"github.com/nalora/nalora/client"
 	"github.com/nalora/nalora/internal/httpserver"
 	"github.com/nalora/nalora/internal/sdk/failover"
@@ -95,11 +97,13 @@ func (g *Generator) runPhone(ctx context.Context, index int) {
 	g.recordSendLag(index)
 	finished := make(chan struct{})
 	onFinished := func() { close(finished) }
+	var repetition sync.WaitGroup
+	defer repetition.Wait() // After closePhone, which waits for the callback that starts it.
 	sdk, closePhone, err := g.openPhone(index)
 	if err == nil {
 		defer closePhone()
 		if row.IsKeyed && row.IsWellFormed() && !g.phones.isRepeated[keyName{row.Sender, row.Nonce}] {
-			err = g.payRow(ctx, sdk, index, onFinished)
+			err = g.payRow(ctx, sdk, index, &repetition, onFinished)
 		} else {
 			err = g.submitRow(ctx, sdk, index, outcome, onFinished)
 		}
@@ -183,12 +187,18 @@ func (g *Generator) openPhone(index int) (sdk *client.Client, closePhone func(),
 }
 
 // payRow pays the content of the row at index under a generated key. It uses SubmitPayment, which is Account.Pay with
-// a callback for the debit. That call has sent nothing if it fails, so it is repeated.
-func (g *Generator) payRow(ctx context.Context, sdk *client.Client, index int, onFinished func()) error {
+// a callback for the debit. That call has sent nothing if it fails, so it is repeated. So is, once, a payment for which
+// isRefusedAfterOutage holds. The record counts that refusal, and the row's latency includes both payments.
+func (g *Generator) payRow(ctx context.Context, sdk *client.Client, index int, tasks *sync.WaitGroup, onFinished func()) error {
 	prepared := g.signed.BuildTransaction(index)
 	key := g.accounts.GetKey(g.share.Rows[index].Sender)
 	account := sdk.OpenAccount(client.AccountConfig{Address: prepared.Sender, Signer: client.NewKeySigner(key)})
 	payment := client.Payment{Recipient: prepared.Recipient, Amount: prepared.Amount, Reference: prepared.Payload}
+	submit := func(onResult func(client.Result)) error {
+		return retryUntilDone(ctx, func() error {
+			return account.SubmitPayment(ctx, payment, client.Callbacks{OnResult: onResult, OnDebited: onResult})
+		})
+	}
 	onResult := func(result client.Result) {
 		g.signed.IDs[index] = result.ID
 		if result.Receipt != nil {
@@ -196,7 +206,26 @@ func (g *Generator) payRow(ctx context.Context, sdk *client.Client, index int, o
 		}
 		g.handleResult(index, &g.record.Outcomes[index], &result, onFinished)
 	}
-	return retryUntilDone(ctx, func() error {
-		return account.SubmitPayment(ctx, payment, client.Callbacks{OnResult: onResult, OnDebited: onResult})
+	startTime := time.Now()
+	return submit(func(result client.Result) {
+		if !isRefusedAfterOutage(&g.share.Rows[index], &result, time.Since(startTime)) {
+			onResult(result)
+			return
+		}
+		g.countCause(&result)
+		tasks.Go(func() {
+			if submit(onResult) != nil {
+				g.recordResult(&g.record.Outcomes[index], &result)
+				onFinished()
+			}
+		})
 	})
+}
+
+// isRefusedAfterOutage reports whether result is the refusal that the SDK documents for a client that knew no fee, and could read
+// none before an epoch ended. Its payer must repeat the payment. elapsed is the time since the payment's call.
+func isRefusedAfterOutage(row *workload.Row, result *client.Result, elapsed time.Duration) bool {
+	refusal, isRefusal := errors.AsType[*client.RefusalError](result.Err)
+	return isRefusal && refusal.Code == api.RefusalCode_REFUSAL_CODE_FEE_ABOVE_LIMIT && result.Status == client.StatusRefused &&
+		row.PhoneKind == benchmark.PhoneFirstContact && elapsed > lightclient.DefaultMaxHeaderAge
 }
