@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/core/health"
+	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol/ceremony"
 )
 
@@ -159,8 +160,9 @@ func TestForgottenOrderAfterARecentCeremonyKeepsCreditsReverted(t *testing.T) {
 }
 
 // forgetCeremony rolls every node of both shards but lost back past a ceremony of s, whose writer's clock is an hour ahead. It returns
-// once s has certified another order, whose counter is lower by counterDistance. The first new block does not exist yet.
-func (s *shard) forgetCeremony(t *testing.T, lost *host, counterDistance time.Duration) (reconnectLost func()) {
+// once s has certified another order, whose counter is lower by counterDistance. The first new block does not exist yet. The second shard
+// has had its own ceremony unless isDestinationStalled.
+func (s *shard) forgetCeremony(t *testing.T, lost *host, counterDistance time.Duration, isDestinationStalled bool) (reconnectLost func()) {
 	t.Helper()
 	s.branches = newBranchRecord(len(s.shards))
 	destination := s.shards[1]
@@ -178,9 +180,14 @@ func (s *shard) forgetCeremony(t *testing.T, lost *host, counterDistance time.Du
 	}
 	restoreDisks(restored...)
 	s.RunFor(5 * time.Second)
-	destination.startCeremony(s.id)
-	s.RunFor(4 * time.Second)
+	if !isDestinationStalled {
+		destination.startCeremony(s.id)
+		s.RunFor(4 * time.Second)
+	}
 	order := s.validators[0].proposeRestart()
+	if isDestinationStalled {
+		order.StalledShards = append(order.StalledShards, destination.id)
+	}
 	order.Counter = forgottenCounter - ceremony.Counter(counterDistance.Microseconds())
 	order.Approve(s.unionKey)
 	s.restartWithOrder(order, slices.DeleteFunc(slices.Clone(s.validators), func(h *host) bool { return h == lost })...)
@@ -195,23 +202,29 @@ func (s *shard) forgetCeremony(t *testing.T, lost *host, counterDistance time.Du
 // The distances give the forgotten branch the same views as the new one, and those of a later ceremony.
 var counterDistances = []time.Duration{0, 30 * time.Minute}
 
-// The destination hears only the lost validator, before it has credited the new order's restart marker.
+// The destination gets only the lost validator's slices, before it has credited the new order's restart marker.
 func TestSliceAfterAForgottenOrderIsNotCredited(t *testing.T) {
 	for _, distance := range counterDistances {
 		t.Run(distance.String(), func(t *testing.T) {
 			t.Parallel()
 			s := startQuietWorld(t, 18, 24*time.Hour)
 			lost, destination := s.validators[3], s.shards[1]
-			reconnectLost := s.forgetCeremony(t, lost, distance)
-			endIsolation := s.dropMessages(func(from, to *host) bool {
-				return (from.shard == s && from != lost) != (to.shard == s && to != lost)
-			})
-			inbox := destination.validators[0].getChannel(s.id).Inbox
+			reconnectLost := s.forgetCeremony(t, lost, distance, true)
+			s.network.isDropped = func(from, to *host, topic peer.Topic) bool {
+				return from.shard == s && from != lost && to.shard == destination && topic == peer.TopicRelay
+			}
+			s.RunFor(2 * time.Second)
+			inbox, height := destination.validators[0].getChannel(s.id).Inbox, destination.validators[0].getHeight()
+			destination.startCeremony()
+			s.RunFor(4 * time.Second)
+			require.Greater(t, destination.validators[0].getHeight(), height)
+			reconnectShard := s.dropMessages(func(from, to *host) bool { return from.shard == to.shard && (from == lost || to == lost) })
 			reconnectLost()
 			s.RunFor(10 * time.Second)
 			require.Equal(t, inbox, destination.validators[0].getChannel(s.id).Inbox)
 
-			endIsolation()
+			s.network.isDropped = nil
+			reconnectShard()
 			s.requireProgress(t, slices.Concat(s.validators[:3], destination.validators)...)
 			assert.Greater(t, destination.validators[0].getChannel(s.id).Inbox.Size, inbox.Size)
 		})
@@ -229,7 +242,7 @@ func TestNodeWithAForgottenOrderHaltsAlone(t *testing.T) {
 					if isGateway {
 						lost = s.gateways[0]
 					}
-					reconnectLost := s.forgetCeremony(t, lost, distance)
+					reconnectLost := s.forgetCeremony(t, lost, distance, false)
 					s.RunFor(absence)
 					reconnectLost()
 					s.RunFor(10 * time.Second)

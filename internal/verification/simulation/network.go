@@ -32,6 +32,8 @@ type network struct {
 	rules       []*linkRule
 	deliveredAt map[channelKey]time.Duration // Of the newest message.
 	traceHash   uint64
+	// isDropped, unless nil, is a rule that also sees the topic.
+	isDropped func(from, to *host, topic peer.Topic) bool
 }
 
 // addRule activates rule for duration.
@@ -58,6 +60,9 @@ func (h *host) mayConnect(other *host) bool {
 }
 
 func (n *network) deliverMessage(from, to *host, topic peer.Topic, payload []byte) {
+	if n.isDropped != nil && n.isDropped(from, to, topic) {
+		return
+	}
 	w, receiver := n.world, to.process
 	delay := 1 + time.Duration(w.random.Int64N(int64(w.plan.roundTrip/2)))
 	if from.shard != to.shard {
