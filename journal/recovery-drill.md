@@ -100,3 +100,8 @@ After the later power losses a validator needed up to 6.6 s to be `recovered`, w
 
 Committees had 4 members with equal stakes, chains had under 5,000 blocks, and no network delay was injected. Only the clock trials crossed an epoch boundary, and the rolling restart kept its addresses. The guide's procedure for a fork and `--stalled-shard` were not tried.
 A script ran the guide's commands, without systemd. `nalora status` says `certifying` for the first 4 to 5 s of a stall or after a gateway's start, beside a voting stake of 0%.
+
+## A lost region, from the guide
+
+A model that had not written that section followed it with the commands of 161ad100, on an idle devnet of two shards and without systemd. It killed the six nodes of one site and kept only their keys. Five were restored to height 64 from the archive,
+and reached 103 from the off-site gateway. One order named the sixth as lost. After a rolling restart without the order, both shards certified and the audit passed. No step was missing.
