@@ -50,6 +50,7 @@ func (l *Lane) startAttempt(now time.Time, selected *route, batch []*Transfer) *
 		startedAt: now, closesAt: now.Add(maxLifetime), overloadCount: l.overloadCount, followsSilence: l.timeoutCount > 0,
 	}
 	a.selectTransport(now)
+	l.closeStaleDials(now)
 	for _, transfer := range batch {
 		if transfer.attempt == nil {
 			a.ownTransfer(transfer)

@@ -263,6 +263,18 @@ func TestLateConfirmationCancelsOnlyAHedgeThatHasNotStartedItsHandshake(t *testi
 	require.Equal(t, []*Attempt{first, hedge}, f.open)
 }
 
+func TestPhoneWithoutAnyResponseAlternatesTransportsAndKeepsTwoDials(t *testing.T) {
+	f, first := startPhone(4, 4, 0)
+	oldestDial, _ := f.awaitAttempt()
+	third, _ := f.awaitAttempt()
+	require.True(t, first.UsesDatagrams && !oldestDial.UsesDatagrams && third.UsesDatagrams)
+	for range 6 {
+		f.awaitAttempt()
+		require.LessOrEqual(t, f.countAttempts((*Attempt).isDialing), 2)
+		require.False(t, oldestDial.IsClosed())
+	}
+}
+
 func TestPhoneStartsAtTheGatewayWithTheBestHistory(t *testing.T) {
 	expected := []Gateway{
 		&mockGateway{hasTicket: true, history: History{Latency: lagMargin}},

@@ -29,8 +29,32 @@ func (a *Attempt) selectTransport(now time.Time) {
 	isBusy := now.Sub(l.stall.expiresAt) < stallOverloadDuration && a.route.GetHistory(now).HasReplied
 	a.KeepsDatagrams = isBusy || now.Sub(a.route.deferredAt) < deferralLifetime
 	a.UsesDatagrams = isBusy || a.IsDeferred || now.Sub(l.repliedAt) < replyLifetime ||
-		!slices.ContainsFunc(l.attempts, (*Attempt).IsUnanswered)
+		l.countAttempts((*Attempt).IsUnanswered) <= l.countAttempts((*Attempt).isDialing)
 	a.hasDatagrams = a.UsesDatagrams
+}
+
+// isDialing reports whether a phone's attempt waits for TCP's handshake.
+func (a *Attempt) isDialing() bool {
+	return !a.hasDatagrams && a.stage == StageConnecting && a.lane.profile.datagramTimeout > 0
+}
+
+func (l *Lane) countAttempts(isCounted func(*Attempt) bool) (count int) {
+	for _, attempt := range l.attempts {
+		if isCounted(attempt) {
+			count++
+		}
+	}
+	return count
+}
+
+// closeStaleDials keeps only the oldest of the attempts that have timed out in TCP's handshake, which a slow link can still complete.
+// Each other one would repeat its SYN every second.
+func (l *Lane) closeStaleDials(now time.Time) {
+	for index := len(l.attempts) - 1; index > slices.IndexFunc(l.attempts, (*Attempt).isDialing); index-- {
+		if stale := l.attempts[index]; stale.isDialing() && stale.ownedCount == 0 && !stale.isRetry {
+			stale.close(now)
+		}
+	}
 }
 
 // recordReply follows the first reply to the attempt's datagrams.
