@@ -101,7 +101,7 @@ func (e *exchange) start(client *httplimit.Client, request *datagram.Request) {
 		}
 	}
 	if !e.IsFinished() && e.debit == nil &&
-		(e.IsWatch() || e.counter > 1 || e.server.slowShare.isHigh() || config.Shard.GetStallProof() != nil) {
+		(e.IsWatch() || e.counter > 1 || e.server.slowShare.exceeds(maxSlowShare) || config.Shard.GetStallProof() != nil) {
 		e.sendWaiting()
 	}
 }

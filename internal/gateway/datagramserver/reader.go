@@ -193,7 +193,7 @@ func (s *Server) startArrival(now time.Time, next *arrival) (isNew bool) {
 	candidate := &exchange{
 		server: s, key: computeExchangeKey(&next.id, &next.keys), id: next.id, replyKey: next.keys.Reply, session: next.session,
 	}
-	if s.shouldRedirect(next.Request) {
+	if s.decideRedirect(next.Request) {
 		s.refuseArrival(now, next, lagRefusal)
 		return false
 	}
@@ -219,10 +219,14 @@ func (s *Server) startArrival(now time.Time, next *arrival) (isNew bool) {
 
 var lagRefusal = encodeOverload("the gateway lags behind its shard", minRetryDelay)
 
-// shouldRedirect reports whether the client of request should first try another gateway. A transfer is redirected only once, so a
-// lag of all gateways, or a fast clock, costs it one round trip.
-func (s *Server) shouldRedirect(request *datagram.Request) bool {
-	return request.Transfer != nil && !request.IsDeferred && request.Counter == 1 && s.config.IsLagging() &&
+// decideRedirect reports whether the client of the new request should first try another gateway. A transfer is redirected only once,
+// so a fast clock costs it one round trip. Few are if the other gateways lag too.
+func (s *Server) decideRedirect(request *datagram.Request) bool {
+	if request.Transfer == nil || request.Counter > 1 {
+		return false
+	}
+	s.deferredShare.addSample(request.IsDeferred)
+	return !request.IsDeferred && !s.deferredShare.exceeds(maxDeferredShare) && s.config.IsLagging() &&
 		s.config.Shard.GetStallProof() == nil
 }
 

@@ -71,21 +71,22 @@ type Config struct {
 
 // Server serves the datagrams of one address.
 type Server struct {
-	config       Config
-	sockets      []*socket
-	readers      []*reader
-	address      *net.UDPAddr
-	port         uint16 // Of datagram.Grant.
-	tokens       *tokenSigner
-	replays      *replayFilter
-	exchanges    exchangeIndex
-	queries      chan receivedQuery
-	reads        chan accountRead
-	laggingReads *semaphore.Weighted
-	slowShare    slowShare
-	rejections   *rate.Limiter
-	ctx          context.Context // Of Run.
-	tasks        sync.WaitGroup
+	config        Config
+	sockets       []*socket
+	readers       []*reader
+	address       *net.UDPAddr
+	port          uint16 // Of datagram.Grant.
+	tokens        *tokenSigner
+	replays       *replayFilter
+	exchanges     exchangeIndex
+	queries       chan receivedQuery
+	reads         chan accountRead
+	laggingReads  *semaphore.Weighted
+	slowShare     recentShare // Of the results that come so late that their clients would repeat the request.
+	deferredShare recentShare // Of the transfers that a gateway has refused before.
+	rejections    *rate.Limiter
+	ctx           context.Context // Of Run.
+	tasks         sync.WaitGroup
 
 	newCount, repeatedCount, invalidCount, refusedCount, droppedCount, queryCount prometheus.Counter
 }

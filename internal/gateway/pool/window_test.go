@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nalora/nalora/internal/gateway/subscription"
 	"github.com/nalora/nalora/protocol"
 )
 
@@ -79,4 +80,30 @@ func TestWindowReachesFullBlocksOnFastAndSlowNetworksAndAfterAStall(t *testing.T
 		s.now = s.now.Add(time.Minute)
 		require.GreaterOrEqual(t, s.runBlocks(9), blockTransactions, "commit delay %s, after a stall", commitDelay)
 	}
+}
+
+func TestGatewayThatTrailsItsShardByASecondKeepsItsRate(t *testing.T) {
+	const blockInterval, blockTransactions, lagBlocks, blockCount = 100 * time.Millisecond, 2000, 10, 100
+	type executed struct {
+		block *subscription.Block
+		ids   []protocol.Hash
+		time  time.Time
+	}
+	f := newFloodedShard(t, blockInterval, 0, 0).fixture
+	var blocks []executed // Those that the gateway lacks.
+	f.config.GetBlockTime = func() time.Time { return blocks[0].time }
+	for index := range blockCount {
+		f.submitVerified(10+index, 1, blockTransactions)
+		f.advanceTime(blockInterval)
+		block, ids := f.executeBlock(capacity)
+		if blocks = append(blocks, executed{block, ids, f.now}); index < blockCount/4 || len(blocks) > lagBlocks {
+			arrived := blocks[0]
+			for receiptIndex := range arrived.block.Receipts {
+				f.ResolveReceipt(f.now, arrived.block, receiptIndex)
+			}
+			f.FinishCommit(f.now, arrived.ids)
+			blocks = blocks[1:]
+		}
+	}
+	require.Less(t, f.queue.CountItems(), 2*blockTransactions)
 }

@@ -269,6 +269,20 @@ func TestLaggingGatewayRefusesOnlyTheFirstAttemptOfATransfer(t *testing.T) {
 	require.Equal(t, transfer.ID, deferred.requireReceipt(datagram.StageFinal).TransactionID)
 }
 
+func TestLaggingGatewayThatGetsRefusedTransfersRedirectsNone(t *testing.T) {
+	const deferredCount = 8
+	f := newDatagramFixture(t, 1<<20)
+	f.isLagging.Store(true)
+	for nonce := range uint64(deferredCount + 1) {
+		transfer := f.signTransfer(1, nonce+1)
+		f.commitTransactions(transfer)
+		p := f.newPhone(newTransferRequest(transfer))
+		p.request.IsDeferred = nonce < deferredCount
+		p.sendRequest()
+		require.Equal(t, transfer.ID, p.requireReceipt(datagram.StageFinal).TransactionID)
+	}
+}
+
 func TestOnlyARisingCounterOfTheSameKeyMovesThePush(t *testing.T) {
 	f := newDatagramFixture(t, 1<<20)
 	transfer := f.signTransfer(1, 1)

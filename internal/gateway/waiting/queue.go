@@ -8,6 +8,10 @@ import (
 // workerTurn is the number of updates after which a worker lets the event loop and the receivers run.
 const workerTurn = 64
 
+// resultsPerWorker is the backlog that wakes one more worker. All cores would send a block's results within a few milliseconds, and
+// overflow the queue of the network interface, which the batches share.
+const resultsPerWorker = 4 * workerTurn
+
 // readyQueue holds the entries that have something to push. An entry is in it at most once per outcome, so the table bounds it.
 type readyQueue struct {
 	mutex   sync.Mutex
@@ -26,7 +30,7 @@ func newReadyQueue() *readyQueue {
 func (q *readyQueue) pushResult(ready *Entry) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.results = append(q.results, ready); len(q.results)%workerTurn == 1 {
+	if q.results = append(q.results, ready); len(q.results)%resultsPerWorker == 1 {
 		q.changed.Signal()
 	}
 }
