@@ -158,3 +158,8 @@ One run of 20 s each. Stolen time under packets reached 69% on machines where a 
 | `LIVENESS` | Undecided for 36 transfers | **Violated** | Undecided for 248 |
 
 The full mix settles for the first time, but only when the gateway's threads yield to the tunnel's, which does the work of a network card on these machines.
+
+## The eighth series
+
+Questions, written before the run: do the ten minutes hold with two S3 stores that all nodes share? Do the four cases of slow members hold in three runs each, with the shorter reserve? Does a heap that is mapped at the start remove the slow first seconds of a load?
+The first needs four validators, three gateways, eight load machines and two stores. The others need two shards of 25 one-core validators.
