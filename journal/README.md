@@ -75,6 +75,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [The fleet at version 4](fleet-of-version-4.md)
 - [One shard of version 5 on separate machines](one-shard-on-separate-machines.md)
 - [The national peak's busiest shard on separate machines](national-shard-on-separate-machines.md)
+- [Phones on the busiest shard](phones-on-the-busiest-shard.md)
 - [The fleet at version 5](fleet-of-version-5.md)
 - [Figures of earlier builds](earlier-figures.md), and [on separate machines](earlier-fleet-figures.md)
 - [Telling the product from the machine](benchmark-method.md)
