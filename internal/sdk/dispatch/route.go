@@ -10,10 +10,11 @@ import (
 const (
 	// Bounds of the transfers that one lane has in flight at one gateway.
 	minRouteWindow, maxRouteWindow = 256, 1 << 16
-	// The window grows by one for each result within maxUnqueuedLatency, and by an eighth for a later one. A result that takes longer
-	// than maxQueueingDelay shrinks it below what is in flight. Otherwise the transfers of many firms would wait at the gateway
-	// until their attempts time out, and their repetitions would add to the overload.
-	maxUnqueuedLatency, maxQueueingDelay = 375 * time.Millisecond, 1500 * time.Millisecond
+	// A result that takes longer than maxQueueingDelay shrinks the window below what is in flight. Otherwise the transfers of many firms
+	// would wait at the gateway until their attempts time out, and their repetitions would add to the overload.
+	maxQueueingDelay = 1500 * time.Millisecond
+	// An earlier result grows it by a third of what would raise a proportional latency to maxQueueingDelay, within these bounds.
+	minWindowGrowth, maxWindowGrowth = 0.125, 1.0
 	// probeSize bounds a batch to a failing or lagging gateway, or to a stalled shard.
 	probeSize = 256
 	// maxBatchDelay bounds the wait for a larger batch. A gateway with a backlog thus keeps delivering results, and does not look silent.
@@ -167,13 +168,11 @@ func (r *route) recordProgress(now, startedAt time.Time) {
 
 // adjustWindow precedes each result that measures the gateway's backlog. isFirst is false for further ones of one message.
 func (r *route) adjustWindow(isFirst bool) {
-	growth := 1.0
+	growth := min(max((maxQueueingDelay.Seconds()/r.latency.Seconds()-1)/3, minWindowGrowth), maxWindowGrowth)
 	if r.latency > maxQueueingDelay {
 		if growth = -0.5; isFirst {
 			r.limitWindow()
 		}
-	} else if r.latency > maxUnqueuedLatency {
-		growth = 0.125
 	}
 	r.window = min(max(r.window+growth, minRouteWindow), maxRouteWindow)
 }

@@ -26,13 +26,16 @@ func TestLateResultsShrinkAWindowToItsFloorAndTimelyOnesRestoreIt(t *testing.T) 
 	require.Equal(t, maxRouteWindow/2, selected.computeCapacity())
 	finishWindows(10, 2*maxQueueingDelay)
 	require.Equal(t, minRouteWindow, selected.computeCapacity())
-	finishWindows(8, maxUnqueuedLatency)
+	finishWindows(8, maxQueueingDelay/4)
 	require.Equal(t, maxRouteWindow, selected.computeCapacity())
 	selected.inFlightCount = 1100
 	finishTransfers(100, 2*maxQueueingDelay)
 	require.Equal(t, 50, selected.computeCapacity(), "a window that is not used up shrinks from what is in flight")
 	finishWindows(36, maxQueueingDelay)
 	require.Equal(t, maxRouteWindow, selected.computeCapacity())
+	finishWindows(2, 2*maxQueueingDelay)
+	finishWindows(3, maxQueueingDelay/3)
+	require.Equal(t, maxRouteWindow, selected.computeCapacity(), "a shard with a latency of 500 ms regains the window in 1.5 s")
 }
 
 func TestUnansweredRequestsRaiseTheMinimumBatchSize(t *testing.T) {
