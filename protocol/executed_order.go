@@ -13,6 +13,7 @@ const MaxExecutedOrders = 1 << 14
 // can have a higher View, or the same.
 type ExecutedOrder struct {
 	Shard ShardID
+	Epoch uint64
 	View  uint64
 	Hash  Hash // Of the content.
 	// IsSettled means that the inbox from Shard has since reached the end of an outbox from View on. It then holds the restart
@@ -23,6 +24,7 @@ type ExecutedOrder struct {
 // Code implements codec.Value.
 func (o *ExecutedOrder) Code(c *codec.Codec) {
 	o.Shard.Code(c)
+	c.Varint(&o.Epoch)
 	c.Varint(&o.View)
 	o.Hash.Code(c)
 	c.Bool(&o.IsSettled)

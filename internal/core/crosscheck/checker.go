@@ -85,6 +85,7 @@ type Checker struct {
 	previousTip    *protocol.CertifiedHeader // The tip before the commit in progress, or nil.
 	query          witnessQuery
 	outboxQueries  []outboxQuery // By shard.
+	branchQueries  []branchQuery // By shard.
 	survey         surveyState
 	archive        archiveCheck
 	unknownPeers   unknownPeers
@@ -111,6 +112,7 @@ func Open(config Config) (*Checker, error) {
 	c := &Checker{
 		config: config, shard: committed.Header.Shard, network: committed.Header.Network, busyPeers: map[peer.ID]bool{},
 		credited:       make(creditedHeaders, len(committed.Channels)),
+		branchQueries:  make([]branchQuery, len(committed.Channels)),
 		abandonedPeers: map[peer.ID]bool{},
 		discarded:      make(creditedHeaders, len(committed.Channels)), outboxQueries: make([]outboxQuery, len(committed.Channels)),
 		survey: surveyState{forwardedAt: map[surveyRequest]time.Time{}, responses: map[peer.ID]surveyResponse{}},
@@ -188,9 +190,9 @@ func (c *Checker) dispatchMessage(now time.Time, from peer.ID, shard protocol.Sh
 	case shard == c.shard && received.closedBranch != nil:
 		err = c.handleClosedBranch(received.closedBranch)
 	case c.evidence != nil:
-	case received.branchOrderHash != nil && received.isRequest:
+	case received.branchOrders != nil && received.isRequest:
 		c.serveBranch(from, shard, received)
-	case received.branchOrderHash != nil:
+	case received.branchOrders != nil:
 		c.recordBranch(now, from, shard, received)
 	case shard == c.shard && received.haltedHeight != nil:
 		c.serveClosedBranch(from, received.epoch, *received.haltedHeight)
@@ -320,7 +322,7 @@ func (c *Checker) Tick(now time.Time) time.Time {
 		}
 		c.maintainOrders(now)
 	}
-	return peer.PickEarliest(c.exchangeAt, c.tickQuery(now), c.tickSurvey(now), c.tickBypassCheck(now), c.tickBranchCheck(now))
+	return peer.PickEarliest(c.exchangeAt, c.tickQuery(now), c.tickSurvey(now), c.tickBypassCheck(now), c.tickBranchQueries(now))
 }
 
 func (c *Checker) buildRequest() *message {

@@ -64,11 +64,11 @@ type message struct {
 	outboxProof   *OutboxProof
 	// ancestor proves, under a closing header, the responder's block at the height of the requester's tip.
 	ancestor *hashProof
-	// branchOrderHash names the order for which a request asks whether header, of that order's shard, is on the shard's branch.
-	// The response lists registries that are.
-	branchOrderHash *protocol.Hash
-	registries      registryHashes
-	lineage         lineage // Of the sender.
+	// branchOrders names the orders for which a request asks whether header, of their shard, is on that shard's branch. The response
+	// lists registries that are.
+	branchOrders *orderHashes
+	registries   registryHashes
+	lineage      lineage // Of the sender.
 }
 
 func (m *message) Code(c *codec.Codec) {
@@ -96,7 +96,7 @@ func (m *message) Code(c *codec.Codec) {
 	codec.Optional(c, &m.outboxRequest, (*outboxRequest).code)
 	codec.Optional(c, &m.outboxProof, (*OutboxProof).code)
 	codec.Optional(c, &m.ancestor, (*hashProof).code)
-	codec.Optional(c, &m.branchOrderHash, (*protocol.Hash).Code)
+	codec.Optional(c, &m.branchOrders, (*orderHashes).code)
 	m.registries.code(c)
 	m.lineage.code(c)
 }

@@ -23,41 +23,62 @@ func (h *registryHashes) code(c *codec.Codec) {
 	codec.List(c, (*[]protocol.Hash)(h), maxConfirmedRegistries, (*protocol.Hash).Code)
 }
 
-// branchCheck is the progress of the question which registries are on the branch that an order's shard runs.
+// branchCheck is what is known, since an order was recorded, of the registries on the branch that its shard runs.
 type branchCheck struct {
-	unconfirmedHeader   *protocol.CertifiedHeader // The subject of the next request, or nil. It is not verified.
-	branchRequestAt     time.Time
 	claimedRegistries   map[peer.ID]registryHashes // The last response of each member.
 	confirmedRegistries registryHashes
 }
 
-// IsBranchUnconfirmed reports whether source, of another shard, may follow a forgotten order. The next Tick then asks that shard.
-func (c *Checker) IsBranchUnconfirmed(source *protocol.CertifiedHeader) (isUnconfirmed bool) {
-	for _, record := range c.orders {
-		if record.Shard != source.Header.Shard || record.Shard == c.shard || source.Certificate.Vote.View < record.view ||
-			record.isRevoked() || slices.Contains(record.confirmedRegistries, source.Header.RegistryHash) {
-			continue
-		}
-		executed := c.config.Chain.GetCommitted().Registry.FindExecutedOrder(record.hash)
-		if (executed == nil && !c.isOutdated(record)) || (executed != nil && !executed.IsSettled) {
-			record.unconfirmedHeader, isUnconfirmed = new(*source), true
-		}
-	}
-	return isUnconfirmed
+// branchQuery is the state of the requests to one shard.
+type branchQuery struct {
+	header *protocol.CertifiedHeader // The subject of the next request, or nil. It is not verified.
+	sendAt time.Time
 }
 
-func (c *Checker) tickBranchCheck(now time.Time) (next time.Time) {
-	for _, record := range c.orders {
-		if record.unconfirmedHeader == nil {
+// IsBranchUnconfirmed reports whether source, of another shard, may follow a forgotten order. The next Tick then asks that shard.
+func (c *Checker) IsBranchUnconfirmed(source *protocol.CertifiedHeader) bool {
+	header := &source.Header
+	if !slices.ContainsFunc(c.orders, func(record *orderRecord) bool {
+		return record.view <= source.Certificate.Vote.View && c.needsConfirmation(record, header.Shard) &&
+			!slices.Contains(record.confirmedRegistries, header.RegistryHash)
+	}) {
+		return false
+	}
+	// A source sends the slices of many epochs at once, and the inbox needs the earliest.
+	q, neededEpoch := &c.branchQueries[header.Shard], c.config.Chain.GetCommitted().Channels[header.Shard].PeerEpoch
+	if q.header == nil || q.header.Header.Epoch < neededEpoch || (neededEpoch <= header.Epoch && header.Epoch <= q.header.Header.Epoch) {
+		q.header = new(*source)
+	}
+	return true
+}
+
+// needsConfirmation reports whether record is of shard, which is another one, and can still be settled.
+func (c *Checker) needsConfirmation(record *orderRecord, shard protocol.ShardID) bool {
+	if record.Shard != shard || shard == c.shard || record.isRevoked() {
+		return false
+	}
+	executed := c.config.Chain.GetCommitted().Registry.FindExecutedOrder(record.hash)
+	return (executed == nil && !c.isOutdated(record)) || (executed != nil && !executed.IsSettled)
+}
+
+func (c *Checker) tickBranchQueries(now time.Time) (next time.Time) {
+	for index := range c.branchQueries {
+		q, shard := &c.branchQueries[index], protocol.ShardID(index)
+		if q.header == nil {
 			continue
 		}
-		if now.Before(record.branchRequestAt) {
-			next = peer.PickEarliest(next, record.branchRequestAt)
+		if now.Before(q.sendAt) {
+			next = peer.PickEarliest(next, q.sendAt)
 			continue
 		}
-		request := &message{isRequest: true, branchOrderHash: &record.hash, header: record.unconfirmedHeader}
-		record.unconfirmedHeader, record.branchRequestAt = nil, now.Add(retry.MinTimeout)
-		for _, id := range c.listRespondents(record.Shard) {
+		request := &message{isRequest: true, branchOrders: new(orderHashes), header: q.header}
+		for _, record := range c.orders {
+			if c.needsConfirmation(record, shard) {
+				*request.branchOrders = append(*request.branchOrders, record.hash)
+			}
+		}
+		*q = branchQuery{sendAt: now.Add(retry.MinTimeout)}
+		for _, id := range c.listRespondents(shard) {
 			c.sendMessage(id, request)
 		}
 	}
@@ -66,15 +87,15 @@ func (c *Checker) tickBranchCheck(now time.Time) (next time.Time) {
 
 // serveBranch takes a request from a member of shard. Within one shard it passes on the confirmed registries.
 func (c *Checker) serveBranch(requester peer.ID, shard protocol.ShardID, request *message) {
-	response := &message{branchOrderHash: request.branchOrderHash}
 	if shard == c.shard {
-		if record := c.findOrder(*request.branchOrderHash); record != nil && len(record.confirmedRegistries) > 0 {
-			response.registries = record.confirmedRegistries
-			c.sendMessage(requester, response)
+		for _, record := range c.orders {
+			if len(record.confirmedRegistries) > 0 && slices.Contains(*request.branchOrders, record.hash) {
+				c.sendMessage(requester, &message{branchOrders: &orderHashes{record.hash}, registries: record.confirmedRegistries})
+			}
 		}
 		return
 	}
-	response.registries = registryHashes{c.config.Chain.GetCommitted().Header.RegistryHash}
+	response := &message{branchOrders: request.branchOrders, registries: registryHashes{c.config.Chain.GetCommitted().Header.RegistryHash}}
 	c.runForPeer(requester, func() {
 		if shown := request.header; shown != nil && c.config.Chain.CheckHeaderHash(&shown.Header) == nil {
 			response.registries = append(response.registries, shown.Header.RegistryHash)
@@ -85,16 +106,18 @@ func (c *Checker) serveBranch(requester peer.ID, shard protocol.ShardID, request
 
 // recordBranch takes a response from a member of shard.
 func (c *Checker) recordBranch(now time.Time, from peer.ID, shard protocol.ShardID, response *message) {
-	record := c.findOrder(*response.branchOrderHash)
-	if record == nil || record.Shard == c.shard || (shard != record.Shard && !c.isOwnMember(from)) {
-		return
-	}
-	record.claimedRegistries[from] = response.registries
-	for _, hash := range response.registries {
-		isClaimant := func(id peer.ID) bool { return slices.Contains(record.claimedRegistries[id], hash) }
-		if confirmed := record.confirmedRegistries; !slices.Contains(confirmed, hash) && c.isAttested(record.Shard, isClaimant) {
-			record.confirmedRegistries = slices.Concat(confirmed[max(0, len(confirmed)+1-maxConfirmedRegistries):], registryHashes{hash})
-			c.discardSlices(now, record.Shard, record.Order) // The new subscription repeats the slices that were dropped.
+	for _, record := range c.orders {
+		if !c.needsConfirmation(record, record.Shard) || (shard != record.Shard && !c.isOwnMember(from)) ||
+			!slices.Contains(*response.branchOrders, record.hash) {
+			continue
+		}
+		record.claimedRegistries[from] = response.registries
+		for _, hash := range response.registries {
+			isClaimant := func(id peer.ID) bool { return slices.Contains(record.claimedRegistries[id], hash) }
+			if confirmed := record.confirmedRegistries; !slices.Contains(confirmed, hash) && c.isAttested(record.Shard, isClaimant) {
+				record.confirmedRegistries = slices.Concat(confirmed[max(0, len(confirmed)+1-maxConfirmedRegistries):], registryHashes{hash})
+				c.discardSlices(now, record.Shard, record.Order) // The new subscription repeats the slices that were dropped.
+			}
 		}
 	}
 }

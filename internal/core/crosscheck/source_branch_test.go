@@ -25,7 +25,7 @@ func TestBranchNeedsConfirmationUntilASliceSettlesTheOrder(t *testing.T) {
 	forgotten.Header.RegistryHash[0]++
 
 	members := f.checker.config.Directory.GetCommittee(1).Directory.NodeKeys
-	response := &message{branchOrderHash: &record.hash, registries: registryHashes{certified.Header.RegistryHash}}
+	response := &message{branchOrders: &orderHashes{record.hash}, registries: registryHashes{certified.Header.RegistryHash}}
 	for _, id := range members[:len(members)/3+1] { // They are the fixture's own members too.
 		require.True(t, f.checker.IsBranchUnconfirmed(&certified))
 		for range 2 {

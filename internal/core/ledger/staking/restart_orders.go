@@ -17,18 +17,22 @@ func (t *Transition) RecordRestart(notice *protocol.Notice, parent *protocol.Hea
 	registry := t.modifyRegistry()
 	registry.RestartView, registry.RestartHeight = notice.RestartView, parent.Height
 	if t.rules.ExecutesRestartOrders {
-		_ = t.addExecutedOrder(protocol.ExecutedOrder{Shard: parent.Shard, View: notice.RestartView, Hash: *notice.RestartOrderHash})
+		_ = t.addExecutedOrder(protocol.ExecutedOrder{
+			Shard: parent.Shard, Epoch: parent.Epoch, View: notice.RestartView, Hash: *notice.RestartOrderHash,
+		})
 	}
 }
 
-// SettleOrders takes a credited slice. A closing header does not count, because it can be the order's own block, certified again.
+// SettleOrders takes a credited slice. The header that closes an order's epoch does not count, because it can be the order's own
+// block, certified again.
 func (t *Transition) SettleOrders(slice *protocol.Slice) {
 	source := &slice.Source
-	if slice.FirstIndex+uint64(len(slice.Entries)) != slice.Channel.Channel.Outbox.Size || source.Header.IsClosing() {
+	if slice.FirstIndex+uint64(len(slice.Entries)) != slice.Channel.Channel.Outbox.Size {
 		return
 	}
 	for index, order := range t.registry.ExecutedOrders {
-		if !order.IsSettled && order.Shard == source.Header.Shard && order.View <= source.Certificate.Vote.View {
+		if !order.IsSettled && order.Shard == source.Header.Shard && order.View <= source.Certificate.Vote.View &&
+			(!source.Header.IsClosing() || source.Header.Epoch > order.Epoch) {
 			registry := t.modifyRegistry()
 			registry.ExecutedOrders = slices.Clone(registry.ExecutedOrders)
 			registry.ExecutedOrders[index].IsSettled = true
@@ -53,7 +57,7 @@ func (t *Transition) applyRestartOrder(encoded []byte) error {
 		return fmt.Errorf("%w: %w", ErrInvalidNotice, err)
 	}
 	return t.addExecutedOrder(protocol.ExecutedOrder{
-		Shard: order.Shard, View: order.Counter.GetView(), Hash: protocol.HashValue(&order.Content),
+		Shard: order.Shard, Epoch: order.Epoch, View: order.Counter.GetView(), Hash: protocol.HashValue(&order.Content),
 	})
 }
 
