@@ -44,6 +44,9 @@ The halts took four more steps. Reading found the third, and the simulator the o
 
 Afterwards 80 fresh seeds passed with random counters, absences and epochs, and 400 fresh seeds of ordinary rollbacks.
 
+Those included no seed of the profile `reversion`, and one of 400 seeds of all profiles then failed: 47200299, with epochs of 1 s. A destination lagged by 26 epochs, each with its own registry. It asked about the newest refused header instead of
+the earliest, and no closing header settled an order. With both corrected, 600 fresh seeds of reversions and 100 of rollbacks passed.
+
 ## What remains, by reading
 
 Each needs a forgotten order whose counter is not below the new one. None reverts a credit, but each stops payments:
