@@ -115,7 +115,8 @@ func (c *Checker) recordBranch(now time.Time, from peer.ID, shard protocol.Shard
 		for _, hash := range response.registries {
 			isClaimant := func(id peer.ID) bool { return slices.Contains(record.claimedRegistries[id], hash) }
 			if confirmed := record.confirmedRegistries; !slices.Contains(confirmed, hash) && c.isAttested(record.Shard, isClaimant) {
-				record.confirmedRegistries = slices.Concat(confirmed[max(0, len(confirmed)+1-maxConfirmedRegistries):], registryHashes{hash})
+				kept := confirmed[max(0, len(confirmed)+1-maxConfirmedRegistries):]
+				record.confirmedRegistries = slices.Concat(kept, registryHashes{hash})
 				c.discardSlices(now, record.Shard, record.Order) // The new subscription repeats the slices that were dropped.
 			}
 		}
