@@ -34,6 +34,7 @@ type deferredQueue struct {
 	task
 	headers []*protocol.CertifiedHeader // In order of height.
 	window  pacing.Window
+	pause   stepPause
 	since   time.Time     // When DeferFinalization last found headers empty.
 	closing *pendingBlock // The newest closing block that headers has named, or nil.
 	// restartHeight is that of the highest block with a restart notice that this process has appended.
@@ -165,7 +166,8 @@ func (c *Chain) selectStep(stepBytes uint64) *protocol.CertifiedHeader {
 // unless the execution yields.
 func (c *Chain) advanceDeferred(now time.Time) {
 	q := &c.deferred
-	if len(q.headers) == 0 || !q.isIdle(now) || c.checkPinnedRecords() != nil || c.checkNoForgery() != nil {
+	if len(q.headers) == 0 || !q.isIdle(now) || c.checkPinnedRecords() != nil || c.checkNoForgery() != nil ||
+		q.pause.isActive(now, c.GetDeferredTip().Header.Height-c.GetCommitted().Header.Height) {
 		return
 	}
 	// The window also shrinks by the waits between two steps, which only larger steps amortize. So a step has a minimum for each core.
@@ -173,6 +175,7 @@ func (c *Chain) advanceDeferred(now time.Time) {
 	step := c.selectStep(uint64(max(minStepBytes, q.window.Advance(now, pacing.StepInterval, c.getMaxStepBytes()))))
 	path, _ := c.findPath(step.Certificate.Vote.HeaderHash) // finalizeNow repeats an error.
 	path = path[:min(len(path), 2*stepBlocksPerCore*c.GetCoreCount())]
+	stepPath, startedAt := slices.Clone(path), now
 	path = slices.DeleteFunc(path, func(pending *pendingBlock) bool { return pending.block != nil })
 	positions, blocks := make([]store.Position, len(path)), make([]*protocol.Block, len(path))
 	for index, pending := range path {
@@ -190,7 +193,7 @@ func (c *Chain) advanceDeferred(now time.Time) {
 		for index, pending := range path {
 			pending.block = cmp.Or(pending.block, blocks[index])
 		}
-		if c.isYielding(now) {
+		if q.pause.recordStepBlocks(startedAt, stepPath); c.isYielding(now) {
 			c.replayOffLoop(now, step)
 		} else {
 			c.finishDeferredStep(now, step, c.finalizeNow(now, &step.Certificate))
@@ -200,6 +203,7 @@ func (c *Chain) advanceDeferred(now time.Time) {
 
 func (c *Chain) finishDeferredStep(now time.Time, step *protocol.CertifiedHeader, err error) {
 	q := &c.deferred
+	q.pause.recordStepEnd(now)
 	if q.isRunning = false; err != nil {
 		q.nextAt = now.Add(retryInterval)
 	}

@@ -39,6 +39,37 @@ func TestStoredBlocksAreExecutedOnlyByTheLowPriorityExecutor(t *testing.T) {
 	node.RequireHistory()
 }
 
+func TestSlowStepIsFollowedByAPauseOnlyWhileTheVoteIsNeeded(t *testing.T) {
+	const slowDuration, interval = 300 * time.Millisecond, 100 * time.Millisecond
+	reference := buildSignedEpochs(t)
+	for name, test := range map[string]struct{ stepDuration, neededDuration, expectedPause time.Duration }{
+		"slow and needed":  {slowDuration, time.Hour, 7 * slowDuration},
+		"very slow":        {time.Minute, time.Hour, 4 * time.Second},
+		"no longer needed": {slowDuration, interval, time.Second},
+		"not needed":       {slowDuration, 0, 0},
+		"fast":             {interval, time.Hour, 0},
+	} {
+		node := chaintest.NewNode(t, reference, chain.Config{})
+		storeAndFinalize(t, node, 1)
+		node.Now = node.Now.Add(test.stepDuration)
+		node.RunJobs()
+		require.EqualValues(t, 1, node.GetHeight(), name)
+		var pause time.Duration
+		for ; pause < time.Minute; pause, node.Now = pause+interval, node.Now.Add(interval) {
+			if pause < test.neededDuration {
+				node.ReportNeededVote(node.Now)
+			}
+			if pause == 0 {
+				storeAndFinalize(t, node, 2)
+			}
+			if node.RunJobs(); node.GetHeight() == 2 {
+				break
+			}
+		}
+		require.Equal(t, test.expectedPause, pause, name)
+	}
+}
+
 func TestStoredCommitteeIsTheOneToWhichTheClosingHeaderCommits(t *testing.T) {
 	reference := buildSignedEpochs(t)
 	node, height := chaintest.NewNode(t, reference, chain.Config{LowPriority: new(peertest.Executor)}), uint64(0)

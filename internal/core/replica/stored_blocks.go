@@ -79,7 +79,9 @@ func (a *application) StoreProposal(
 	} else if err != nil {
 		return 0, err
 	}
-	a.isExecuting = true
+	if a.isExecuting = true; isVoting && countBlockSize(block) >= minBlockCost {
+		a.chain.ReportNeededVote(now)
+	}
 	if details.Successor != nil {
 		err = a.chain.SetSuccessor(protocol.HashValue(header), details.Successor)
 	}
