@@ -69,3 +69,51 @@ With an overloaded shard whose leaders were paused twice, the relay traffic of a
 - **Proposals in groups for the members that the quorum does not need.** It would save a quarter to a third of the leader's packets to members. But it needs a timer, and a short pause of a large member would then delay each view.
 - **Feeds that name a gateway's own batches.** A gateway has only its own, so that saves a third of a feed with three gateways, and a sixth with six. Above 6,000/s the feeds come from members that never lead.
 - **Smaller slices.** Of a member's 12.9 MB/s at 65,000 transfers/s, about 11 are batches and 1.6 credits. An entry is mostly a hash and two addresses, and each member already receives it once.
+
+## What set the fleet's p99
+
+**Problem.** At 450,000/s on [the fleet](fleet-of-version-5.md), three shards of 25,000/s missed a p99 of 1 s under leaders whose machines were 89 to 95% busy. We guessed that transfers queued at those leaders throughout. But their p50 was 215 to 346 ms, and the slowest, with 13 blocks a second, also had a trailing member with 20% of the stake.
+
+| Beside a member of the same shard, at 450,000/s | Member | Leader |
+| --- | --- | --- |
+| Packets per second, in + out | 550 + 450 | 1,380 + 1,350 |
+| MB/s sent | 0.3; 1.5 to 8 as a relayer or a feed's source | 7.5 to 14 |
+
+- The leader's further packets are one proposal and one vote per member and block, and little else. A regression over the 286 machines that lost under 4% to their hosts gives **0.06 to 0.07 ms per packet, and about 1 ms per MB sent.** The emulation above overpriced uploads eightfold.
+- **A busy leader is not a saturated one.** Votes clock it, so its fixed costs fill the time that transfers leave: leaders were 61 to 92% busy at the union's peak too. In seconds 15 to 18 the p99 of all shards together was 425 to 450 ms.
+- A run has 20 s, so a quarter of a bad second sets a shard's p99. The timelines show two such events. They do not divide by shard, so we infer that those hit the shards with the slowest machines hardest.
+
+| Event | Evidence | Change |
+| --- | --- | --- |
+| **60 to 63 s after the nodes' start,** every validator closed the idle connections of its start together. | Both loaded runs have it in second 19 of their loads, and the peak's run a smaller rise in second 9. The ends of profiles and of loads caused none elsewhere. At 450,000/s the p50 rose from 164 to 375 ms, and that second had 23% of the slowest 1%. On one machine, 176 nodes closed 43,000 of 62,000 sockets, nearly all within 4 s. | Each connection has a random idle timeout of 30 to 60 s. The most sockets closed in one second fell from 14,700 to 1,700. No later run on the fleet has covered that moment. |
+| **The first three seconds of the load** | p99 of 853 to 1,402 ms in the two loaded runs. On one machine a validator takes 19,000 page faults in 2 s, and a gateway 62,000. The gateways' windows explain about 90 ms. | A node maps its heap's headroom when it starts, which leaves a validator 9,000. |
+
+## Slices under load
+
+The floor of "debit final to credit proposed" is the median one-way delay between regions, 67 ms, and so is that of "credit final to verified". The latter took 85 ms at the peak, which leaves nothing to gain.
+Of the former's 143 ms, we estimate 22 for the exporter's commit and the off-site gateway, 24 for the spacing of slices, and 12 for the next proposal. At 450,000/s the spacing alone was 120 of 269 ms:
+a slice of 64 entries doubled its stream's interval, which doubled the next slice, so every heavy channel stayed at 240 ms.
+
+The subscriber now chooses the interval, for three slices per block. A shard below 21 blocks a second keeps 240 ms. Subscribers also leave the source's proposer, which had served about two streams, and the proposer does less after each vote.
+These changes were not measured apart, and the second build of each pair also has other work of the same hour.
+
+| Alternating runs, in ms | 9a2fd93f | With the changes |
+| --- | --- | --- |
+| One machine, ten validators at 25,000/s beside 15 light shards: that phase's p50 / p90 | 145 / 243; 142 / 241; 140 / 232 | 132 / 195; 133 / 198; 133 / 198 |
+| The leader's share of a core | 30%; 31%; 30% | 29%; 29%; 28% |
+| Separate machines at 87,600/s, aee93bf1: that phase's p50 / p90 | 312 / 464; 362 / 552 | 291 / 420; 257 / 372 |
+| Their p99 within and across shards | 787, 2,716; 1,884, 3,288 | 923, 2,038; 1,174, 1,715 |
+
+On one machine, half of those transfers go to light shards, whose channels are not heavy. On separate machines the shard was near saturation, where the interval stays at 240 ms, so noise may explain that row.
+
+**Not built.**
+
+- **A busy leader hands on its term.** Its load does not show saturation, and the next leader's would be as high. The second in which every shard lost its leader had a p99 of 1,189 ms, and we have no figure for a voluntary change.
+- **Direct streams without spacing** would gain about 22 ms across shards at the peak, for an estimated 6% of the leader's core. That reaches no goal, and works against the one within a shard.
+- **Verifying a slice's certificate once** instead of twice would save the leader about 2% of its core at the peak, for a cache within execution.
+
+## The violations of the combined run
+
+The record names ten of the 187. Three are debits of the first second, in shards 6 and 0, which certified throughout and changed their epochs just then. A run of phones across four epoch changes on one machine had no wait above 2.2 s, so **their cause is unknown.**
+The other seven are credits of shard 9 from 10.4 to 13.9 s. Its ten candidates had started at 5 s on the cores of the validators that they replace, which hold 43% of the stake. A candidate first verifies 548 epochs, and loads a snapshot.
+Round trips rose to 100 to 500 ms, the quorum needed some of those members, and terms 4 to 17 ended within 8 s. That was not changed.
