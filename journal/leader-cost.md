@@ -86,7 +86,18 @@ With an overloaded shard whose leaders were paused twice, the relay traffic of a
 | Event | Evidence | Change |
 | --- | --- | --- |
 | **60 to 63 s after the nodes' start,** every validator closed the idle connections of its start together. | Both loaded runs have it in second 19 of their loads, and the peak's run a smaller rise in second 9. The ends of profiles and of loads caused none elsewhere. At 450,000/s the p50 rose from 164 to 375 ms, and that second had 23% of the slowest 1%. On one machine, 176 nodes closed 43,000 of 62,000 sockets, nearly all within 4 s. | Each connection has a random idle timeout of 30 to 60 s. The most sockets closed in one second fell from 14,700 to 1,700. No later run on the fleet has covered that moment. |
-| **The first three seconds of the load** | p99 of 853 to 1,402 ms in the two loaded runs. On one machine a validator takes 19,000 page faults in 2 s, and a gateway 62,000. The gateways' windows explain about 90 ms. | A node maps its heap's headroom when it starts, which leaves a validator 9,000. |
+| **The first three seconds of the load** | p99 of 853 to 1,402 ms in the two loaded runs. On one machine a validator takes 19,000 page faults in 2 s, and a gateway 62,000. The gateways' windows explain about 90 ms. | An idle node maps a reserve of heap. |
+
+Mapping only the ordinary headroom at the start (c166f758) left a validator 9,000 faults, and the first seconds still set the p99 on separate machines. A throwaway build (7b583236) then mapped and kept 256 MiB on validators and 1,024 on gateways.
+It ran twice in alternation with the same build without that, for 12 s on separate Zen 4 machines, with two shards of 25 at 110,000/s:
+
+| p50 / p99 in ms | Without | With the reserve |
+| --- | --- | --- |
+| Same shard | 251 / 881; 231 / 807 | 214 / 874; 186 / 554 |
+| Across shards | 651 / 1,241; 619 / 1,163 | 554 / 1,287; 488 / 882 |
+
+The p50 fell in both pairs, and the p99 in one. The reserve also spaces the collections, and the runs do not separate that from the faults. The default differs from that build: it waits until the node is idle, and pauses between chunks,
+so that it does not delay a restart under load. Such a node therefore has no reserve. It was checked only on one machine.
 
 ## Slices under load
 

@@ -70,7 +70,7 @@ func adjustGCPercent(maxPercent int) {
 		percent = max(computeGCPercent(liveBytes, scannableBytes, maxBaseHeadroomBytes, maxPercent),
 			computeExtendedGCPercent(liveBytes, min(scannableBytes, liveBytes), maxPercent))
 	}
-	if percent != readGCPercent() {
+	if percent = max(percent, computeReserveGCPercent(liveBytes, minHeapGoalBytes.Load())); percent != readGCPercent() {
 		debug.SetGCPercent(percent)
 	}
 	runtime.AddCleanup(new(*byte), adjustGCPercent, maxPercent)
