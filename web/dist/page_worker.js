@@ -1,5 +1,5 @@
 "use strict";
-var define_ASSET_PATHS_default = ["dist/nalora-7b2ea77c6b041228.wasm.xz", "dist/page-6R7OPAF3.js", "dist/page-DDTIUDC2.css"];
+var define_ASSET_PATHS_default = ["dist/nalora-77b3c93be0d02f12.wasm.xz", "dist/page-C6FETOSX.js", "dist/page-DDTIUDC2.css"];
 const documentTimeoutMs = 4e3;
 const cachePrefix = "nalora-wallet ";
 const cacheName = cachePrefix + define_ASSET_PATHS_default.join(" ");
