@@ -163,3 +163,6 @@ The full mix settles for the first time, but only when the gateway's threads yie
 
 Questions, written before the run: do the ten minutes hold with two S3 stores that all nodes share? Do the four cases of slow members hold in three runs each, with the shorter reserve? Does a heap that is mapped at the start remove the slow first seconds of a load?
 The first needs four validators, three gateways, eight load machines and two stores. The others need two shards of 25 one-core validators.
+
+**The ten minutes held for 395 s, at bb73a7fc.** Until then the shard settled 100,000/s, and the p99 of each 2 s was 224 to 1,101 ms, above 1 s in four of 198. The validators were 56% idle.
+Then the gateways reached their disk budget of 16 GiB, and refused transfers. 90 s later one volume of each store was full. 46.3 million of 60 million transfers settled.
