@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
-from formats import CREDIT, DEBIT, Header, Reader, Receipt, Wallet, compute_hash, decode, get_shard
+from formats import CREDIT, DEBIT, RELEASE, Header, Reader, Receipt, Wallet, compute_hash, decode, get_shard
 from gateway import Endpoint, Json, encode_base64
 from network import FEE, RECOVERY_TIMEOUT_S, SHARDS, Network, Node, get_time_us
 
@@ -283,7 +283,10 @@ class Workload:
             previous = elapsed
 
     async def read_statement(self, wallet: Wallet, gateway: Node, after_us: int, entry_counts: dict[Wallet, int]) -> bool:
-        """Record a statement that ends at a block later than after_us, and store its length in entry_counts."""
+        """Record a statement that ends at a block later than after_us, and store its length in entry_counts.
+
+        That omits an owner's unbonded stake, which arrives for many epochs after the load, and which no other account or channel shows.
+        """
         pages: list[Json] = []
         if await get_api(gateway).call_stream("StreamEntries", {"token": self.sign_token(wallet)}, pages.append, 60):
             return False
@@ -294,6 +297,10 @@ class Workload:
         self.add_event("statement", address=wallet.address.hex(), gateway=gateway.name, pages=pages)
         self.observe_header(view.certified.header)
         entry_counts[wallet] = view.account.entry_count if view.account else 0
+        for page in pages[:-1] if wallet in self.network.owners else []:
+            entries = [decode(b64decode(text), Reader.read_receipt) for text in page.get("receipts", [])]
+            entries += decode(b64decode(page["receiptProof"]), Reader.read_receipt_proof).receipts
+            entry_counts[wallet] -= sum(entry.kind == RELEASE for entry in entries)
         return True
 
     async def read_statements(self) -> dict[Wallet, int]:
