@@ -71,6 +71,8 @@ type Config struct {
 	MayConfirmOrder func(now time.Time, order *ceremony.Order) bool
 	// DiscardSlices drops the buffered slices of source. It is set with GetBufferedHeader. See Checker.IsAbandoned.
 	DiscardSlices func(now time.Time, source protocol.ShardID)
+	// AddSlice verifies and buffers a slice that IsSliceAbandoned has refused.
+	AddSlice func(slice protocol.Slice) error
 }
 
 // Checker serves requests for certified headers, sends its own, and detects forks.

@@ -33,15 +33,13 @@ type branchCheck struct {
 type branchQuery struct {
 	header *protocol.CertifiedHeader // The subject of the next request, or nil. It is not verified.
 	sendAt time.Time
+	held   heldSlice
 }
 
 // IsBranchUnconfirmed reports whether source, of another shard, may follow a forgotten order. The next Tick then asks that shard.
 func (c *Checker) IsBranchUnconfirmed(source *protocol.CertifiedHeader) bool {
 	header := &source.Header
-	if !slices.ContainsFunc(c.orders, func(record *orderRecord) bool {
-		return record.view <= source.Certificate.Vote.View && c.needsConfirmation(record, header.Shard) &&
-			!slices.Contains(record.confirmedRegistries, header.RegistryHash)
-	}) {
+	if !c.lacksConfirmation(source) {
 		return false
 	}
 	// A source sends the slices of many epochs at once, and the inbox needs the earliest.
@@ -50,6 +48,13 @@ func (c *Checker) IsBranchUnconfirmed(source *protocol.CertifiedHeader) bool {
 		q.header = new(*source)
 	}
 	return true
+}
+
+func (c *Checker) lacksConfirmation(source *protocol.CertifiedHeader) bool {
+	return slices.ContainsFunc(c.orders, func(record *orderRecord) bool {
+		return record.view <= source.Certificate.Vote.View && c.needsConfirmation(record, source.Header.Shard) &&
+			!slices.Contains(record.confirmedRegistries, source.Header.RegistryHash)
+	})
 }
 
 // needsConfirmation reports whether record is of shard, which is another one, and can still be settled.
@@ -77,7 +82,7 @@ func (c *Checker) tickBranchQueries(now time.Time) (next time.Time) {
 				*request.branchOrders = append(*request.branchOrders, record.hash)
 			}
 		}
-		*q = branchQuery{sendAt: now.Add(retry.MinTimeout)}
+		q.header, q.sendAt = nil, now.Add(retry.MinTimeout)
 		for _, id := range c.listRespondents(shard) {
 			c.sendMessage(id, request)
 		}
@@ -118,6 +123,7 @@ func (c *Checker) recordBranch(now time.Time, from peer.ID, shard protocol.Shard
 				kept := confirmed[max(0, len(confirmed)+1-maxConfirmedRegistries):]
 				record.confirmedRegistries = slices.Concat(kept, registryHashes{hash})
 				c.discardSlices(now, record.Shard, record.Order) // The new subscription repeats the slices that were dropped.
+				c.bufferHeldSlice(record.Shard)
 			}
 		}
 	}
