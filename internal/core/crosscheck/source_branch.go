@@ -23,6 +23,15 @@ func (h *registryHashes) code(c *codec.Codec) {
 	codec.List(c, (*[]protocol.Hash)(h), maxConfirmedRegistries, (*protocol.Hash).Code)
 }
 
+// computeBranchHash returns the hash by which header is confirmed. An order's closing block is certified again above the order's view
+// before a registry lists that order, and the closing blocks of two branches can have equal registries. So it needs its own hash.
+func computeBranchHash(header *protocol.Header) protocol.Hash {
+	if header.IsClosing() {
+		return protocol.HashValue(header)
+	}
+	return header.RegistryHash
+}
+
 // branchCheck is what is known, since an order was recorded, of the registries on the branch that its shard runs.
 type branchCheck struct {
 	claimedRegistries   map[peer.ID]registryHashes // The last response of each member.
@@ -53,7 +62,7 @@ func (c *Checker) IsBranchUnconfirmed(source *protocol.CertifiedHeader) bool {
 func (c *Checker) lacksConfirmation(source *protocol.CertifiedHeader) bool {
 	return slices.ContainsFunc(c.orders, func(record *orderRecord) bool {
 		return record.view <= source.Certificate.Vote.View && c.needsConfirmation(record, source.Header.Shard) &&
-			!slices.Contains(record.confirmedRegistries, source.Header.RegistryHash)
+			!slices.Contains(record.confirmedRegistries, computeBranchHash(&source.Header))
 	})
 }
 
@@ -100,10 +109,11 @@ func (c *Checker) serveBranch(requester peer.ID, shard protocol.ShardID, request
 		}
 		return
 	}
-	response := &message{branchOrders: request.branchOrders, registries: registryHashes{c.config.Chain.GetCommitted().Header.RegistryHash}}
+	tipHash := computeBranchHash(&c.config.Chain.GetCommitted().Header)
+	response := &message{branchOrders: request.branchOrders, registries: registryHashes{tipHash}}
 	c.runForPeer(requester, func() {
 		if shown := request.header; shown != nil && c.config.Chain.CheckHeaderHash(&shown.Header) == nil {
-			response.registries = append(response.registries, shown.Header.RegistryHash)
+			response.registries = append(response.registries, computeBranchHash(&shown.Header))
 		}
 		c.sendMessage(requester, response)
 	}, func() {})

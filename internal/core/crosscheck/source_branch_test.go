@@ -43,3 +43,25 @@ func TestBranchNeedsConfirmationUntilASliceSettlesTheOrder(t *testing.T) {
 	}
 	require.False(t, f.checker.IsBranchUnconfirmed(&forgotten))
 }
+
+// Both blocks are certified in the order's view: the order's own, and that of a forgotten order, which has a reverted debit.
+func TestConfirmedClosingBlockDoesNotConfirmAnotherWithItsRegistry(t *testing.T) {
+	f := newFixture(t, 2)
+	record := f.checker.recordOrder(f.Now, f.buildOtherOrder(ceremony.MinCounter))
+	certifyClosing := func(debitCount int) *protocol.CertifiedHeader {
+		source := f.Reference.Network.NewChain(t, 1)
+		document := source.State.Head().Committee.Document
+		chaintest.AppendTransfers(source, 0, debitCount)
+		source.CloseEpoch()
+		certified := *source.CertifyTip()
+		vote := certified.Certificate.Vote
+		vote.View = record.view
+		certified.Certificate = f.Reference.Network.SignVote(vote, &document)
+		return &certified
+	}
+	kept, forgotten := certifyClosing(1), certifyClosing(2)
+	require.Equal(t, kept.Header.RegistryHash, forgotten.Header.RegistryHash)
+	record.confirmedRegistries = registryHashes{computeBranchHash(&kept.Header)}
+	require.False(t, f.checker.IsAbandoned(kept))
+	require.True(t, f.checker.IsAbandoned(forgotten))
+}

@@ -57,11 +57,14 @@ func (s *shard) abandonBlocksOf(lost *host, duration time.Duration) (_ *ceremony
 func (s *shard) requireProgress(t *testing.T, hosts ...*host) {
 	t.Helper()
 	s.RunFor(5 * time.Second)
-	height := hosts[0].getHeight()
+	heights := map[*shard]uint64{}
+	for _, h := range hosts {
+		heights[h.shard] = max(heights[h.shard], h.getHeight())
+	}
 	s.RunFor(certificationLimit)
 	for _, h := range hosts {
 		require.Empty(t, h.listConditionCodes(), "%s: %s", h, h.describeConditions())
-		require.Greater(t, h.getHeight(), height, h)
+		require.Greater(t, h.getHeight(), heights[h.shard], h)
 	}
 }
 
