@@ -40,6 +40,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [The restart ceremony](restart-ceremony.md)
 - [A restart counter instead of clocks](restart-counter.md)
 - [Orders that every shard has forgotten](forgotten-orders.md)
+- [Review of the forgotten restart orders](review-of-forgotten-orders.md)
 - [Stored notarizations, and forks that a ceremony has resolved](stored-notarizations.md)
 - [A second process with a validator's keys](duplicate-process.md)
 - [Witnesses of a cold start, and forks](witnesses.md)
