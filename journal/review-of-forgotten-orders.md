@@ -19,7 +19,7 @@ With both fixes 400 fresh seeds of the profiles `rollback` and `reversion` passe
 - A lost node is admitted as soon as it states a lineage without another order, as an empty disk does. `wasPassed` ends with the revocation.
 - Only the union can lengthen the list of orders.
 - The model takes a confirmation for an oracle of the live branch. It has no registry hashes, closing blocks, lineages, third shard or liveness, so it could show neither finding.
-- **Not fixed, and not tested:** a request asks about one unverified header. A faulty member of the source that keeps sending forged slices can displace the honest one. The response still confirms the source's newest
+- **Not fixed** (`ForgedSliceDisplacesABranchRequest`): a request asks about one unverified header. A faulty member of the source that keeps sending forged slices can displace the honest one. The response still confirms the source's newest
   registry, so this delays credits only while an order is unsettled, and the inbox needs a closing header or the registry keeps changing.
 
 ## Changed checks
