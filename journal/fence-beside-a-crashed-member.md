@@ -21,3 +21,21 @@ The rule stays, because that is within `LIVENESS` and needs a faulty member, whi
 
 Of 7,939 new seeds at 18f2bebe, before the rule, two failed for other causes. In 71006003 the only gateway was cut off, which `checkTransferWaits` ignores. In 71006900 three transfers waited in the client's `archive` lane
 at a silent gateway, whose timeout had doubled to 64 s during a stall. Resetting it when the parent lane makes progress should end that, and is untested.
+
+## One pause per member
+
+A member that misses a ping beside a fence, and then answers from the same process, is now exempt from the rule for the epoch. In the directed test a false fence ended 57 or 270 honest terms in 20 s, depending on its distance, and now ends none after the first pause.
+The price is that such a member's later crash in that epoch again costs the fence's timeouts. **Not built:** ignoring distant fences, since a faulty member can move its own, and a penalty per fenced member, since eight faulty ones can take turns.
+
+## A recovery, the load allowance and the reserve
+
+By reading, the three could add up to 3.4 s. A sweep restarted a needed member, with 400 ms of catch-up, beside censoring leaders that withheld their votes: 4 to 16 equal members, two round trips, three loads, and several downtimes and orders of leaders.
+
+| Rule | Longest time from the restart to a block with work, s | Groups above 3 s, of 24 |
+| --- | --- | --- |
+| 9a2fd93f | 3.89 | 9 |
+| The limited reserve subtracts the load allowance | 3.89 | 8 |
+| Also: a return limits the reserve that a leader has kept, and a term that fails during the recovery does not renew it | 3.04, with a block after 0.26 s; otherwise 2.85 | 1 |
+
+**Wrong guess: that load causes it.** Half of the allowance lengthens the grace period, which passes during the recovery, and the worst case had no load. An honest leader failed beside the fenced member, which counted as proof that the bound's
+assumptions did not hold, so a faulty leader took the reserve again in the same wait. The reserve's minimum of 250 ms still lets the sum of the maxima exceed 3 s on paper, so this is a measurement and no bound.

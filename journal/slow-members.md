@@ -104,8 +104,42 @@ Only `slow-after-stall` is clearly better than at c4240a5. `slow-onset` and `slo
 - **The simulator exempted a fast majority without a leader.** Twelve leaders of 25 equal members hold 48%, and with those slow or down a transfer waited 3.9 s. Leaders now hold half of the stake, so every majority includes one.
   That is not possible beside one large stake without a tenth term to the first honest leader, and stays a known issue. A leader whose execution lags has no guard by a fast majority, because it cannot execute a proposal anyway.
 - Seed 67000500 at 9e8474dc fails the check of `ISOLATION`. Two of six members had lost their disks, and the simulator restarted them about every second for 8 s while they downloaded. That check, unlike the one of `LIVENESS`,
-  does not require one quorum to stay online. It was left as it is.
+  did not require one quorum to stay online. See [the simulator's checks](#the-simulators-checks).
 - Seeds 66005330 and 66005614 failed the check of `LIGHT-CLIENT`, which took a proof from a slow validator while a job was executing its stored blocks. Only gateways serve proofs, so the check now skips such a validator.
+
+## The clients' windows and the catch-up
+
+Traces of every view showed a needed member that stored and voted in 130 ms, under a leader with half-empty blocks. **The largest loss was not the member's input.**
+
+- One result over 1.5 s, at the onset, halved each client's window once or twice. Above 375 ms it regrew by an eighth per round trip, and a slow quorum's latency is 500 ms without any queue. It now grows by a third of its headroom to 1.5 s (G).
+- The catch-up took half of the member's CPU time. A node whose `GOMAXPROCS` is below its visible cores, as in a container or with `--pin=false`, has no low priority at all. It now pauses while a loaded shard needs the member's votes (P).
+
+These are single runs, as the share of 19,000/s that the slow shard debited in the 12 s after the fault. The variants are switches of commit 93a60fff. The shared machine had a load of 100 to 140, partly on the same disk.
+
+| Machine and case | Neither | G | G and P | Also W | Also O | G and W |
+| --- | --- | --- | --- | --- | --- | --- |
+| Quiet, `slow-onset` | **49** with stolen time; 102 | | 103 | 102 | 103 | 103 |
+| Quiet, `slow-needed-member` | 102 | | 101 | 103 | 103 | 99 |
+| Quiet, `slow-after-stall` | 91 | | 132 | 125 | 96 | 118 |
+| Quiet, `slow-several` | 100 | | | | **72** | |
+| Shared, `slow-onset` | 76 | | | 83 | 91 | |
+| Shared, `slow-needed-member` at 6% | 33; 23 | 83; 36 | 81; 71; 40 | | | |
+| Shared, `slow-onset` without a low priority | 31; 23 | | 77 | | | |
+
+The last row had 49% with P alone, and 98% without any catch-up. The run with 40% had a gap of 3.6 s, during which the measured round trips, which include a write, were 300 to 860 ms.
+
+- **Rejected: W,** a gateway's window that covers six commit intervals. It showed no gain beside G.
+- **Rejected: O,** an overrun from 25 ms per 2,048 if the leader also sent its majority for that view. It showed no gain, and had the worst quiet run. The onset still loses one to two seconds, because 8% of a fast core executes just within the overrun's limit.
+
+## The simulator's checks
+
+| Check | Change | Reason |
+| --- | --- | --- |
+| Every bound, without a fast majority | **Stricter.** It was suspended, and restarted afterwards. It now grows only by the time in which the members without an unfinished slow job hold at most half of the stake. | The promise adds only the catch-up time. A member that stays busy still extends it without a limit. |
+| A transfer's wait | It starts again when its gateway is reconnected. | In seed 71006003 at 18f2bebe the only gateway was cut off for 4.8 s. |
+| `ISOLATION` | Its 8 s start again while the quorum needs a member whose download a fault has interrupted. `LIVENESS` still bounds each download. | In seed 67000500 at 9e8474dc, two of six members were restarted 12 times in 8 s. One was always running, and neither had the chain. |
+
+Both seeds pass at their commits with these checks, and `check_liveness_test.go` shows that each check still fails just outside its exception.
 
 ## Empty blocks, complaints and echoes
 
