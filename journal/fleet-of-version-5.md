@@ -57,3 +57,8 @@ The packets are those of the tunnel's inner interface. Earlier series counted th
 | `LIVENESS` | **Violated** 187 times, first by a transfer that waited from the start for 6.5 s |
 
 The fleet cost 222 core-hours, of which 64 were its start.
+
+## The second fleet
+
+Questions, written before the run: the same four, on the code of the release. This time the gateways of the phones' peak share 24 four-core machines, so that they have 96 cores with their tunnels.
+The 160 candidates and the waking wallets have machines of their own, which are destroyed after `combined-full.toml`. The load has 24 machines.
