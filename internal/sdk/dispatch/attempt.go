@@ -39,6 +39,7 @@ type Attempt struct {
 	// followsSilence means that its latency may be that of a stall, which says nothing about the gateway's backlog.
 	followsSilence                     bool
 	isRetry                            bool // Of Lane.retryFailedRoute. Its failure is no new reason for a search.
+	precedesDial                       bool // Without a reply, its gateway also gets the next attempt.
 	hasMessage, hasDatagrams, isClosed bool
 }
 

@@ -263,14 +263,15 @@ func TestLateConfirmationCancelsOnlyAHedgeThatHasNotStartedItsHandshake(t *testi
 	require.Equal(t, []*Attempt{first, hedge}, f.open)
 }
 
-func TestPhoneWithoutAnyResponseAlternatesTransportsAndKeepsTwoDials(t *testing.T) {
+func TestPhoneWithoutAnyResponseAlternatesTransportsAndKeepsOneOldDial(t *testing.T) {
 	f, first := startPhone(4, 4, 0)
 	oldestDial, _ := f.awaitAttempt()
 	third, _ := f.awaitAttempt()
 	require.True(t, first.UsesDatagrams && !oldestDial.UsesDatagrams && third.UsesDatagrams)
 	for range 6 {
 		f.awaitAttempt()
-		require.LessOrEqual(t, f.countAttempts((*Attempt).isDialing), 2)
+		isOldDial := func(a *Attempt) bool { return a.isDialing() && f.now.Sub(a.startedAt) >= minDialLifetime }
+		require.False(t, slices.ContainsFunc(f.open[slices.Index(f.open, oldestDial)+1:], isOldDial))
 		require.False(t, oldestDial.IsClosed())
 	}
 }

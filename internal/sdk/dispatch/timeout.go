@@ -159,6 +159,10 @@ func (a *Attempt) handleTimeout(now time.Time) {
 		return
 	case l.driver.IsAwaitingWitnesses():
 		a.timerAt = now
+	case a.precedesDial && a.IsUnanswered(): // If UDP is blocked, the gateway has not been tried.
+		l.nextRoute = max(0, slices.Index(l.routes, a.route))
+		a.requeueTransfers(now)
+		return
 	case isLaneSilent && !l.isSilent && slices.ContainsFunc(l.routes, isBusy):
 		l.isSilent = true // Sending the transfers to another silent gateway would only give the validators duplicates.
 	default:

@@ -17,9 +17,12 @@ const (
 	operatorDeferral = 6 * time.Second
 	// replyLifetime is the time for which a reply shows that the network does not block UDP.
 	replyLifetime = 3 * time.Second
+	// minDialLifetime is the longest round trip that a phone expects of a link that it has not measured.
+	minDialLifetime = 2 * time.Second
 )
 
-// selectTransport uses HTTPS in spite of a ticket only if an unanswered datagram is the lane's best evidence about the network.
+// selectTransport uses HTTPS in spite of a ticket only if an unanswered datagram is the lane's best evidence about the network. A
+// dial that is unanswered too suggests packet loss, so each further gateway then gets datagrams first.
 func (a *Attempt) selectTransport(now time.Time) {
 	l := a.lane
 	if l.profile.datagramTimeout == 0 || !a.route.HasTicket(now) {
@@ -28,8 +31,12 @@ func (a *Attempt) selectTransport(now time.Time) {
 	// A gateway that is silent around a stall is stopped or busy.
 	isBusy := now.Sub(l.stall.expiresAt) < stallOverloadDuration && a.route.GetHistory(now).HasReplied
 	a.KeepsDatagrams = isBusy || now.Sub(a.route.deferredAt) < deferralLifetime
+	isUnansweredHere := func(other *Attempt) bool { return other.route == a.route && other.IsUnanswered() }
 	a.UsesDatagrams = isBusy || a.IsDeferred || now.Sub(l.repliedAt) < replyLifetime ||
-		l.countAttempts((*Attempt).IsUnanswered) <= l.countAttempts((*Attempt).isDialing)
+		!slices.ContainsFunc(l.attempts, (*Attempt).IsUnanswered)
+	a.precedesDial = !a.UsesDatagrams && slices.ContainsFunc(l.attempts, (*Attempt).isDialing) &&
+		!slices.ContainsFunc(l.attempts, isUnansweredHere)
+	a.UsesDatagrams = a.UsesDatagrams || a.precedesDial
 	a.hasDatagrams = a.UsesDatagrams
 }
 
@@ -38,20 +45,12 @@ func (a *Attempt) isDialing() bool {
 	return !a.hasDatagrams && a.stage == StageConnecting && a.lane.profile.datagramTimeout > 0
 }
 
-func (l *Lane) countAttempts(isCounted func(*Attempt) bool) (count int) {
-	for _, attempt := range l.attempts {
-		if isCounted(attempt) {
-			count++
-		}
-	}
-	return count
-}
-
-// closeStaleDials keeps only the oldest of the attempts that have timed out in TCP's handshake, which a slow link can still complete.
-// Each other one would repeat its SYN every second.
+// closeStaleDials keeps only the oldest of the attempts that have waited minDialLifetime for TCP's handshake, which a slower link can
+// still complete. Each other one would repeat its SYN every second.
 func (l *Lane) closeStaleDials(now time.Time) {
 	for index := len(l.attempts) - 1; index > slices.IndexFunc(l.attempts, (*Attempt).isDialing); index-- {
-		if stale := l.attempts[index]; stale.isDialing() && stale.ownedCount == 0 && !stale.isRetry {
+		stale := l.attempts[index]
+		if stale.isDialing() && stale.ownedCount == 0 && !stale.isRetry && now.Sub(stale.startedAt) >= minDialLifetime {
 			stale.close(now)
 		}
 	}

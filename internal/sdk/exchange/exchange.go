@@ -137,6 +137,8 @@ func (e *Exchange) HandlePacket(now time.Time, packet []byte) (*datagram.Reply, 
 	needsToken := reply.NeedsToken && reply.AddressToken != e.sentToken
 	if e.isTokenDue = needsToken && reply.Stage == datagram.StageDebited; isIncomplete || needsToken {
 		e.sendBy(now)
+	} else if reply.NeedsToken && e.request.HasResult { // The echo of the token is lost, or has crossed this reply.
+		e.sendBy(now.Add(e.roundTripTime + resultDelay))
 	}
 	return reply, nil
 }

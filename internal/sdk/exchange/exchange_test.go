@@ -103,6 +103,17 @@ func TestTokenThatADebitAsksForIsNotRepeatedBeforeThePoll(t *testing.T) {
 	require.Less(t, f.awaitRequest().delay, minPollInterval)
 }
 
+func TestLostTokenIsRepeatedOnceTheCreditIsWithheld(t *testing.T) {
+	f, token := newFixture(t), datagram.AddressToken{1}
+	for _, stage := range []datagram.Stage{datagram.StageDebited, datagram.StageWaiting} {
+		_, err := f.HandlePacket(f.now, f.sealReply(datagram.Reply{Stage: stage, NeedsToken: true, AddressToken: token})[0])
+		require.NoError(t, err)
+		sent := f.awaitRequest()
+		require.Equal(t, token, sent.AddressToken)
+		require.LessOrEqual(t, sent.delay, roundTripTime+resultDelay)
+	}
+}
+
 func TestLostFragmentIsRequestedBeforeTheTimeout(t *testing.T) {
 	f := newFixture(t)
 	reply, err := f.HandlePacket(f.now, f.sealReply(datagram.Reply{Messages: [][]byte{make([]byte, datagram.PacketBytes)}})[0])
