@@ -16,8 +16,8 @@ const (
 	// These bound the factor by which one update changes a pass share.
 	minPassFactor, maxPassFactor = 0.25, 2.0
 	minPassShare                 = 1.0 / 256
-	// maxLimitedSources bounds the length of the socket filter.
-	maxLimitedSources = 128
+	// maxLimitedSources lets a filter and its replacement, of 88 bytes per source, fit the optmem_max of 20 KiB of Linux before 6.9.
+	maxLimitedSources = 96
 )
 
 // synFilter is a listener whose kernel can drop connection requests.
