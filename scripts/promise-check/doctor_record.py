@@ -1,6 +1,20 @@
 #!/usr/bin/env python3
 """Tests the checker: alters a record in one way at a time, and exits 1 if the checker misses an alteration."""
 
+# After a change of format, update formats.py from the reference, and replace the sample records with these commands.
+# If this script then lacks an event that it alters, record again with another --seed.
+#
+#   python3 scripts/promise-check/check_promises.py bin --sdk-driver bin/sdkdriver --duration 3 \
+#       --epoch-duration 4 \
+#       --load 0.1 --sdk-load 0.15 --recent-keys 32 --only 'idle@*' \
+#       --output-directory output/sample
+#   xz -9e <output/sample/record.jsonl >scripts/promise-check/testdata/record.jsonl.xz
+#   python3 scripts/promise-check/check_promises.py bin --sdk-driver bin/sdkdriver --duration 0 \
+#       --epoch-duration 3 --load 0.01 \
+#       --sdk-load 0.25 --tls --upgrade-program bin/nalora-version6 --only 'idle@*' \
+#       --output-directory output/upgrade
+#   xz -9e <output/upgrade/record.jsonl >scripts/promise-check/testdata/upgrade-record.jsonl.xz
+
 from __future__ import annotations
 
 import argparse

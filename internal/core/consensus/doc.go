@@ -45,4 +45,10 @@
 //
 // timing.go adds up the resulting bound, and package recoverymodel checks the rules of voting and recovery.
 // docs/internals/consensus.md and docs/internals/recovery.md give the reasons.
+//
+// A member that stores blocks enters the next epoch without executing the closing block, once a third of that committee's stake has.
+// After a restart of its process or a restart ceremony it executes first.
+//
+// A nullification and a finalization of a later view of its term prove a fork but are no evidence against a member, because an honest
+// one may have been unlocked in between.
 package consensus

@@ -9,4 +9,14 @@
 //
 // The package verifies slices, notices and the signatures inside staking payloads. The caller verifies
 // the signatures of transactions. docs/internals/ledger.md specifies the rules.
+//
+// A shard keeps its newest keys in one queue of segments of 4,096. After a block it forgets the oldest segments while more than 1,024
+// remain, or while more than 128 remain and their last key is 20 s old. One block forgets at most two more for their age than it adds.
+//
+// A block that was notarized before an upgrade can still become final, but no block has an earlier layout of the state tree than its
+// parent.
+//
+// Above its limit on resident accounts, a state evicts pages in the order in which it read them, and a block that names more pages than
+// fit executes in rounds. Pinned records are modified or saved records that only a checkpoint can free. At their limit the node
+// executes no block until the checkpoint has advanced. Snapshots that other nodes download pin records under a limit of their own.
 package ledger

@@ -10,4 +10,8 @@
 //
 // A scrub rebuilds a damaged index from its log, and drops only the blocks that have lost a record. The owner
 // recomputes those.
+//
+// The keys of the index are SHA-256 hashes, so a payer cannot choose where an entry goes. Receipts that differ from their header are of
+// an abandoned block, so the gateway then recomputes all receipts and keys. Retention keeps each account's newest expired entry, its
+// anchor, which shows a statement where its period begins. A damaged anchor is not restored.
 package receiptstore

@@ -7,4 +7,6 @@
 //
 // The directory is a cache without locks. The bounds of the files depend only on the number of keys, so processes
 // that share it write equal files, and one deletes a file only after it has another that contains it.
+//
+// A damaged file is fetched again. Like the checkpoints beside them, the files are trusted against deliberate changes.
 package keyindex

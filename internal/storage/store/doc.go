@@ -10,6 +10,15 @@
 // After each fsync, Segments writes a sync marker. An invalid record that no marker follows is a torn
 // tail and is dropped; one that a marker follows was durable, and is reported as damage. A scan can
 // continue after damage, so that the owner loses only the damaged records.
+//
+// Integers are big-endian, and checksums are CRC-32C, seeded with the position or row index.
+//
+// Segments are files named POSITION.v1, where POSITION is the offset of their first byte in the whole log, in 16 hexadecimal digits. A
+// record is its length (4 bytes), its checksum (4 bytes) and its payload. A log is a directory of segments whose entries either add
+// records or replace all earlier ones. A table is an array of 32-byte rows, each followed by its checksum.
+//
+// A sync marker is a record header with the length NSM\x01. After a restart, the first Sync also rewrites whatever follows the last
+// marker, because a failed fsync leaves its pages readable but clean.
 package store
 
 import "errors"
