@@ -872,7 +872,7 @@ var import_xz_decompress = __toESM(require_xz_decompress(), 1);
 var callbackName = "naloraModuleStarted";
 var stallTimeoutMs = 3e4;
 async function openCompressedModule() {
-  const url = new URL("./nalora-77b3c93be0d02f12.wasm.xz", import.meta.url);
+  const url = new URL("./nalora-7a69fdf42e265b22.wasm.xz", import.meta.url);
   if (url.protocol === "file:") {
     const specifier = "node:fs/promises";
     const { readFile } = await import(

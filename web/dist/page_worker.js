@@ -1,5 +1,5 @@
 "use strict";
-var define_ASSET_PATHS_default = ["dist/nalora-77b3c93be0d02f12.wasm.xz", "dist/page-C6FETOSX.js", "dist/page-DDTIUDC2.css"];
+var define_ASSET_PATHS_default = ["dist/nalora-7a69fdf42e265b22.wasm.xz", "dist/page-IJWEAZRK.js", "dist/page-DDTIUDC2.css"];
 const documentTimeoutMs = 4e3;
 const cachePrefix = "nalora-wallet ";
 const cacheName = cachePrefix + define_ASSET_PATHS_default.join(" ");
