@@ -27,6 +27,9 @@ const (
 	validatorUploadDelay = 8 * time.Second
 	// standbyDelay exceeds the time that a busy gateway needs for a segment.
 	standbyDelay = 3 * time.Second
+	// A node archives one segment at a time for each core but one, and for each memoryPerSegment of its memory limit.
+	maxConcurrentSegments = 4
+	memoryPerSegment      = 2 << 30
 )
 
 // OpenArchive returns the archive of a node, or nil if it has none. It sends no request, and later requests end with ctx.
@@ -119,6 +122,8 @@ func (n *Node) createArchiver(receipts coldstore.ReceiptSource) {
 		MaxWindowBytes:  maxWindowBytes,
 		IsBudgetReached: func() bool { return n.Budget.GetUsage().IsReached() },
 		SegmentSpan:     time.Duration(n.Config.Testing.ArchiveSegmentMillis) * time.Millisecond,
+
+		ConcurrentSegments: min(configureRuntime()-1, int(min(maxConcurrentSegments, readMemoryLimit()/memoryPerSegment))),
 	})
 	factory := promauto.With(n.Metrics)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{

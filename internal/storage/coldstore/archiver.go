@@ -25,7 +25,7 @@ const (
 
 // ReceiptSource is a gateway's local store of receipts.
 type ReceiptSource interface {
-	// ReadBlocks returns the receipts of each block from begin to end-1.
+	// ReadBlocks returns the receipts of each block from begin to end-1. It is safe for concurrent use.
 	ReadBlocks(begin, end uint64) ([][]protocol.Receipt, error)
 }
 
@@ -59,6 +59,9 @@ type ArchiverConfig struct {
 	StandbyDelay time.Duration
 	// SegmentSpan bounds the block time of a segment. Zero selects the default, on which all writers should agree.
 	SegmentSpan time.Duration
+	// ConcurrentSegments bounds the segments of each kind of object that are uploaded at a time, and those that are verified for their
+	// release. Below 2, uploads and releases alternate.
+	ConcurrentSegments int
 }
 
 // Archiver moves the history of one node into an Archive.
@@ -92,6 +95,7 @@ func (a *Archive) NewArchiver(config ArchiverConfig) *Archiver {
 func (a *Archiver) newSeries(names *catalog, build func(segment) ([][]byte, error), verify func(segment, *object) error) *series {
 	created := &series{Archiver: a, catalog: names, buildFrames: build, verifyObject: verify}
 	created.branchCheck.checkedSegments = map[segment]bool{}
+	created.releaseChecks = map[segment]func() (copySet, error){}
 	created.digests, _ = lru.New[segment, protocol.Hash](cachedDigestCount) // Fails only for a size below 1.
 	return created
 }

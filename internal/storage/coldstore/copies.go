@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nalora/nalora/internal/core/chain/damage"
@@ -58,38 +59,54 @@ type segmentCopy struct {
 	err   error
 }
 
-// segmentCheck is the state of ensureCopies.
+// segmentCheck is the state of ensureCopies. Several can run concurrently, so it uses only the thread-safe fields of series.
 type segmentCheck struct {
 	*series
 	heights segment
 	valid   []byte // An object that has been verified.
+
+	order          writeOrder
+	writtenCount   atomic.Int32 // The copies that have accepted an upload.
+	isBuilt        bool         // valid is the object of the node's own data.
+	hasOtherWriter bool         // A copy has received the object from another node, unless it was listed before.
+}
+
+// ensureCopies is segmentCheck.ensureCopies for the goroutine of s.
+func (s *series) ensureCopies(heights segment) (verified copySet, _ error) {
+	check := &segmentCheck{series: s, heights: heights}
+	verified, err := check.ensureCopies()
+	if check.isBuilt {
+		s.isStandby = check.hasOtherWriter
+	}
+	return verified, err
 }
 
 // ensureCopies downloads and verifies every copy of a segment, and writes those that are missing or damaged, from another or from the
 // node. It returns the copies that it has verified, and an error unless those are all.
-func (s *series) ensureCopies(heights segment) (verified copySet, _ error) {
+func (c *segmentCheck) ensureCopies() (verified copySet, _ error) {
+	s, heights := c.series, c.heights
 	own, err := s.catalog.readBranch(heights)
 	if err != nil {
 		return 0, err
 	}
-	check, name := &segmentCheck{series: s, heights: heights}, s.catalog.formatName(own)
+	name := s.catalog.formatName(own)
 	copies := make([]*segmentCopy, len(s.archive.config.Copies))
 	for index, store := range s.archive.config.Copies {
 		remote := remoteObject{ctx: s.archive.ctx, store: store, name: s.catalog.getStoredName(heights, index)}
 		copies[index] = &segmentCopy{remote, index, downloadPool.Get().(*[]byte), nil}
 		defer downloadPool.Put(copies[index].data)
 	}
-	check.verifyCopies(copies, nil)
+	c.verifyCopies(copies, nil)
 	// Another node may have repaired an object of format version 3, which this one has not listed since.
 	renamed := slices.DeleteFunc(slices.Clone(copies), func(other *segmentCopy) bool {
-		return other.name == name || !check.isFaulty(other)
+		return other.name == name || !c.isFaulty(other)
 	})
 	for _, next := range renamed {
 		next.name = name
 	}
-	check.verifyCopies(renamed, nil)
-	if slices.ContainsFunc(copies, check.isFaulty) {
-		check.writeCopies(copies, name)
+	c.verifyCopies(renamed, nil)
+	if c.hasOtherWriter = c.valid != nil; slices.ContainsFunc(copies, c.isFaulty) {
+		c.writeCopies(copies, name)
 	}
 	var failures []error
 	for _, checked := range copies {
@@ -106,7 +123,11 @@ func (s *series) ensureCopies(heights segment) (verified copySet, _ error) {
 
 // verifyIndependentCopies is ensureCopies, and fails unless RequiredCopies different stores have passed.
 func (s *series) verifyIndependentCopies(now time.Time, heights segment) error {
-	verified, err := s.ensureCopies(heights)
+	getResult, isStarted := s.releaseChecks[heights]
+	if !isStarted {
+		getResult = func() (copySet, error) { return s.ensureCopies(heights) }
+	}
+	verified, err := getResult()
 	if verified.countCopies() >= RequiredCopies {
 		err = s.checkIndependence(now, verified)
 	}
@@ -120,7 +141,7 @@ func (c *segmentCheck) verifyCopies(copies []*segmentCopy, uploaded []byte) {
 		requests.Go(func() {
 			next.err = c.archive.runUnlessSuspended(next.index, func() (err error) {
 				if uploaded != nil {
-					err = next.uploadAll(uploaded)
+					err = c.uploadCopy(next, uploaded)
 				}
 				if err == nil {
 					err = c.downloadCopy(next, int64(len(uploaded)))
@@ -135,6 +156,15 @@ func (c *segmentCheck) verifyCopies(copies []*segmentCopy, uploaded []byte) {
 			next.err = c.verifyData(*next.data)
 		}
 	}
+}
+
+// uploadCopy lets the next segment be written once the required copies have accepted data, unless another node uploads too.
+func (c *segmentCheck) uploadCopy(next *segmentCopy, data []byte) error {
+	err := next.uploadAll(data)
+	if err == nil && int(c.writtenCount.Add(1)) == min(RequiredCopies, len(c.archive.config.Copies)) {
+		c.order.notifyNext(!c.hasOtherWriter)
+	}
+	return err
 }
 
 // downloadCopy first verifies an object that exceeds both maxUnverifiedBytes and expectedSize in its store.
@@ -170,10 +200,15 @@ func (c *segmentCheck) writeCopies(copies []*segmentCopy, name string) {
 	var request sync.WaitGroup
 	request.Go(func() { listErrs, encryptionErr = c.archive.checkEncryption(responsive) })
 	if c.valid == nil {
-		if buildErr = c.buildObject(c.heights, c.verifyData); buildErr == nil {
-			// Of several nodes that have built the object, all but the first find it.
-			_, err := faulty[0].getSize()
-			c.isStandby = err == nil && errors.Is(faulty[0].err, fs.ErrNotExist)
+		buildErr = c.buildObject(c.heights, c.verifyData)
+		c.isBuilt = buildErr == nil
+	}
+	if buildErr = cmp.Or(buildErr, c.order.waitForPrevious()); buildErr == nil && c.isBuilt {
+		// Of several nodes that have built the object, all but the first find it. They write only the copies that do not verify.
+		_, err := faulty[0].getSize()
+		if c.hasOtherWriter = err == nil && errors.Is(faulty[0].err, fs.ErrNotExist); c.hasOtherWriter {
+			c.verifyCopies(faulty, nil)
+			faulty = slices.DeleteFunc(faulty, func(other *segmentCopy) bool { return !c.isFaulty(other) })
 		}
 	}
 	request.Wait()

@@ -16,10 +16,9 @@ func (s *series) shouldEndEarly() bool {
 		s.config.Chain.EstimateBytesFrom(open.Begin)+open.receiptCount*storedReceiptBytes >= s.config.WindowBytes
 }
 
-// selectBounds returns the part of the open segment to upload. An early end leaves out the tip, which is never released. Receipts end
+// selectBounds returns the part of heights to upload. An early end leaves out the tip, which is never released. Receipts end
 // with the archived blocks, so that both series have the same bounds again after an overlap.
-func (s *series) selectBounds(isEarly bool) segment {
-	heights := s.open.segment
+func (s *series) selectBounds(heights segment, isEarly bool) segment {
 	if isEarly {
 		heights.End--
 	}

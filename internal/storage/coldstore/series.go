@@ -40,6 +40,7 @@ type series struct {
 
 	isListed       bool // Every copy has been listed from the genesis.
 	isStandby      bool // Another node has uploaded the previous segment.
+	hasUploaded    bool // The last uploadSegments has verified what it wrote, and no other node has uploaded since.
 	isPending      bool // It counts in Archive.pendingSeriesCount.
 	hasTriedUpload bool // In the current step.
 	open           openSegment
@@ -58,6 +59,10 @@ type series struct {
 	retryScrubAt   time.Time
 	handoverListAt time.Time
 	handoverErr    error
+	// acceptedLag extends StandbyDelay. It is the archive's lowest lag in block time since another node has overtaken this one.
+	acceptedLag time.Duration
+	// releaseChecks holds the functions that wait for the results of startReleaseChecks. It is empty outside of a step.
+	releaseChecks map[segment]func() (copySet, error)
 	// digests holds the SHA-256 of the objects that an upload has verified, so that their release need not decode them again.
 	digests *lru.Cache[segment, protocol.Hash]
 }
@@ -75,6 +80,10 @@ type openSegment struct {
 	firstTime, lastTime protocol.Timestamp
 }
 
+func newOpenSegment(begin uint64) openSegment {
+	return openSegment{segment: segment{Begin: begin, End: begin}}
+}
+
 func (s *series) runStep(now time.Time) (hasProgressed bool, err error) {
 	var listErr error
 	if !s.isListed {
@@ -85,8 +94,9 @@ func (s *series) runStep(now time.Time) (hasProgressed bool, err error) {
 	s.catalog.addClaims()
 	isChecked := s.catalog == s.archive.blocks && s.checkBranches(now)
 	s.applyRemovals()
+	s.startReleaseChecks()
 	isUploaded, uploadErr := s.uploadNext(now)
-	isReleased, releaseErr := s.releaseNext(now)
+	isReleased, releaseErr := s.releaseSegments(now)
 	s.setPending(isUploaded || isReleased || s.hasTriedUpload || releaseErr != nil)
 	s.scrubNext(now)
 	s.retryIndependence(now)
@@ -137,13 +147,10 @@ func (s *series) skipArchived() uint64 {
 	}
 }
 
-// findSegmentEnd extends s.open, which starts at begin, and reports whether it is complete and due.
-func (s *series) findSegmentEnd(begin uint64) (isDue bool, err error) {
-	open, tip := &s.open, &s.config.Chain.GetCommitted().Header
-	if open.Begin != begin {
-		*open = openSegment{segment: segment{Begin: begin, End: begin}}
-	}
-	for open.End-begin < maxSegmentBlocks && open.receiptCount < maxSegmentReceipts &&
+// findSegmentEnd extends open, and reports whether it is complete and due.
+func (s *series) findSegmentEnd(open *openSegment) (isDue bool, err error) {
+	tip := &s.config.Chain.GetCommitted().Header
+	for open.End-open.Begin < maxSegmentBlocks && open.receiptCount < maxSegmentReceipts &&
 		open.lastTime < open.firstTime.Add(s.config.SegmentSpan) {
 		if open.End > tip.Height {
 			return false, nil
@@ -155,34 +162,37 @@ func (s *series) findSegmentEnd(begin uint64) (isDue bool, err error) {
 		open.firstTime, open.lastTime = cmp.Or(open.firstTime, header.Time), header.Time
 		open.End, open.receiptCount = open.End+1, open.receiptCount+header.Receipts.Size
 	}
-	return s.isDelayOver(s.config.UploadDelay), nil
+	return s.isDelayOver(open, s.config.UploadDelay), nil
 }
 
-// isDelayOver reports whether the open segment has waited for delay in block time. That stands still for a gateway without room.
-func (s *series) isDelayOver(delay time.Duration) bool {
-	return s.open.lastTime.Add(delay) <= s.config.Chain.GetCommitted().Header.Time || s.isBudgetReached()
+// isDelayOver reports whether open has waited for delay in block time. That stands still for a gateway without room.
+func (s *series) isDelayOver(open *openSegment, delay time.Duration) bool {
+	return open.lastTime.Add(delay) <= s.config.Chain.GetCommitted().Header.Time || s.isBudgetReached()
 }
 
-// uploadNext stores the first segment that the copies lack, once it is complete.
+// uploadNext stores the first segments that the copies lack, once they are complete.
 func (s *series) uploadNext(now time.Time) (hasProgressed bool, err error) {
 	height := s.skipArchived()
-	isDue, err := s.findSegmentEnd(height)
+	if s.open.Begin != height {
+		s.open = newOpenSegment(height)
+	}
+	isDue, err := s.findSegmentEnd(&s.open)
 	if !isDue && !s.shouldEndEarly() {
 		return false, nil
 	}
 	listErr := s.archive.refreshCatalog(s.catalog, height)
 	if s.skipArchived() > height {
-		s.isStandby = true
+		s.enterStandby()
 		return true, nil
 	}
-	if err == nil && s.isStandby && !s.isDelayOver(s.config.UploadDelay+s.config.StandbyDelay) {
+	if err == nil && s.isStandby && !s.isDelayOver(&s.open, s.config.UploadDelay+s.config.StandbyDelay+s.acceptedLag) {
 		return false, listErr
 	}
 	s.hasTriedUpload = true
 	if listed, isFound := s.findSegment(height); isFound {
 		_, err = s.ensureCopies(listed.segment)
 	} else if err == nil {
-		_, err = s.ensureCopies(s.selectBounds(!isDue))
+		err = s.uploadSegments(s.listDueSegments(s.selectBounds(s.open.segment, !isDue)))
 	}
 	if hasProgressed = s.skipArchived() > height; hasProgressed || !errors.Is(err, damage.ErrUnavailable) {
 		return hasProgressed, cmp.Or(err, listErr)
@@ -205,18 +215,23 @@ func (s *series) uploadNext(now time.Time) (hasProgressed bool, err error) {
 	return false, err
 }
 
+// findReleasable returns the segment that contains height, if RequiredCopies list it and the heights below end have left the window.
+func (s *series) findReleasable(height uint64) (listed listedSegment, end uint64, isFound bool) {
+	listed, isFound = s.findSegment(height)
+	if end = listed.End; s.isBudgetReached() { // The tip stays, and no block may follow it.
+		end = min(end, s.config.Chain.GetCommitted().Header.Height)
+	}
+	return listed, end, isFound && end > height && listed.copies.countCopies() >= RequiredCopies && s.isOutsideWindow(end)
+}
+
 // releaseNext verifies the oldest segment that the node stores, if it has left the window, and then allows its deletion.
 func (s *series) releaseNext(now time.Time) (hasProgressed bool, err error) {
 	source, height := s.config.Chain, s.releasedHeight.Load()
 	if s.skippedHeights.Contains(height) {
 		return s.releaseHole(now, height)
 	}
-	listed, isFound := s.findSegment(height)
-	end := listed.End
-	if s.isBudgetReached() { // The tip stays, and no block may follow it.
-		end = min(end, source.GetCommitted().Header.Height)
-	}
-	if !isFound || end <= height || listed.copies.countCopies() < RequiredCopies || !s.isOutsideWindow(end) {
+	listed, end, isFound := s.findReleasable(height)
+	if !isFound {
 		return false, nil
 	}
 	if source.FindStoredHeight(height) < listed.End {
