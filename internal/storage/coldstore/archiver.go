@@ -95,7 +95,7 @@ func (a *Archive) NewArchiver(config ArchiverConfig) *Archiver {
 func (a *Archiver) newSeries(names *catalog, build func(segment) ([][]byte, error), verify func(segment, *object) error) *series {
 	created := &series{Archiver: a, catalog: names, buildFrames: build, verifyObject: verify}
 	created.branchCheck.checkedSegments = map[segment]bool{}
-	created.releaseChecks = map[segment]func() (copySet, error){}
+	created.releaseChecks = map[segment]*releaseCheck{}
 	created.digests, _ = lru.New[segment, protocol.Hash](cachedDigestCount) // Fails only for a size below 1.
 	return created
 }

@@ -123,11 +123,7 @@ func (c *segmentCheck) ensureCopies() (verified copySet, _ error) {
 
 // verifyIndependentCopies is ensureCopies, and fails unless RequiredCopies different stores have passed.
 func (s *series) verifyIndependentCopies(now time.Time, heights segment) error {
-	getResult, isStarted := s.releaseChecks[heights]
-	if !isStarted {
-		getResult = func() (copySet, error) { return s.ensureCopies(heights) }
-	}
-	verified, err := getResult()
+	verified, err := s.getVerifiedCopies(heights)
 	if verified.countCopies() >= RequiredCopies {
 		err = s.checkIndependence(now, verified)
 	}

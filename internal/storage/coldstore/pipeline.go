@@ -33,10 +33,11 @@ func (o *writeOrder) notifyNext(isWritten bool) {
 	}
 }
 
-// listDueSegments returns first, and the complete and due segments after it that no copy lists.
+// listDueSegments returns first, and the complete and due segments after it that no copy lists. It returns only first unless the last
+// upload has succeeded, because a failure or another writer discards the objects of all later segments.
 func (s *series) listDueSegments(first segment) []segment {
 	due := []segment{first}
-	for len(due) < s.config.ConcurrentSegments {
+	for s.hasUploaded && len(due) < s.config.ConcurrentSegments {
 		next := newOpenSegment(due[len(due)-1].End)
 		if _, isListed := s.catalog.findSegment(next.Begin); isListed {
 			break
@@ -64,14 +65,14 @@ func (s *series) uploadSegments(due []segment) error {
 	}
 	uploads.Wait()
 	if checks[0].valid != nil {
-		s.isStandby, s.hasUploaded, s.acceptedLag = false, true, 0
+		s.isStandby, s.acceptedLag = false, 0
 	}
 	for index, check := range checks {
-		if check.hasOtherWriter {
+		if s.hasUploaded = check.hasOtherWriter || s.hasRequiredCopies(verified[index]); check.hasOtherWriter {
 			s.enterStandby()
+		}
+		if !s.hasUploaded {
 			break
-		} else if check.writtenCount.Load() > 0 && !s.hasRequiredCopies(verified[index]) {
-			s.hasUploaded = false // The next listing can show this node's own object.
 		}
 	}
 	return failures[0]
@@ -90,6 +91,23 @@ func (s *series) enterStandby() {
 	s.isStandby, s.hasUploaded = true, false
 }
 
+// releaseCheck holds the result of ensureCopies once task has ended.
+type releaseCheck struct {
+	task     sync.WaitGroup
+	verified copySet
+	err      error
+}
+
+// getVerifiedCopies is ensureCopies, unless startReleaseChecks has started that for heights.
+func (s *series) getVerifiedCopies(heights segment) (copySet, error) {
+	check, isStarted := s.releaseChecks[heights]
+	if !isStarted {
+		return s.ensureCopies(heights)
+	}
+	check.task.Wait()
+	return check.verified, check.err
+}
+
 // startReleaseChecks starts ensureCopies for the next stored segments to release. releaseSegments must follow.
 func (s *series) startReleaseChecks() {
 	if s.config.ConcurrentSegments <= 1 {
@@ -100,9 +118,9 @@ func (s *series) startReleaseChecks() {
 		if !isFound || end != listed.End || s.skippedHeights.Contains(height) || s.config.Chain.FindStoredHeight(height) >= end {
 			return
 		}
-		waitForResult := sync.OnceValues((&segmentCheck{series: s, heights: listed.segment}).ensureCopies)
-		go func() { _, _ = waitForResult() }()
-		s.releaseChecks[listed.segment], height = waitForResult, end
+		check := new(releaseCheck)
+		check.task.Go(func() { check.verified, check.err = (&segmentCheck{series: s, heights: listed.segment}).ensureCopies() })
+		s.releaseChecks[listed.segment], height = check, end
 	}
 }
 
@@ -116,8 +134,8 @@ func (s *series) releaseSegments(now time.Time) (hasProgressed bool, err error) 
 		}
 		hasProgressed = true
 	}
-	for _, waitForResult := range s.releaseChecks {
-		_, _ = waitForResult()
+	for _, check := range s.releaseChecks {
+		check.task.Wait()
 	}
 	clear(s.releaseChecks)
 	return hasProgressed, err

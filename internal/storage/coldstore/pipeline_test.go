@@ -2,15 +2,18 @@ package coldstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"filippo.io/age"
 	"github.com/stretchr/testify/require"
 
 	"github.com/nalora/nalora/internal/storage/objectstore"
@@ -105,6 +108,113 @@ func TestConcurrentReleaseStopsAtASegmentWithOneValidCopy(t *testing.T) {
 	}
 }
 
+func TestFailedUploadIsRetriedWithoutBuildingLaterSegments(t *testing.T) {
+	runWithRecordingStores(t, func(t *testing.T, f *fixture, first, second *recordingStore) {
+		refused, blocks := segment{Begin: 4, End: 7}, f.archiver.series[0]
+		first.refusedName = f.archive.blocks.getName(refused)
+		second.refusedName = first.refusedName
+		var buildCount atomic.Int32
+		blocks.buildFrames = func(heights segment) ([][]byte, error) {
+			buildCount.Add(1)
+			return f.archiver.buildBlocks(heights)
+		}
+		for step, expectedCount := range []int32{1, testedConcurrency, 1, 1} {
+			_, err := blocks.runStep(f.Now)
+			require.Equal(t, step > 0, errors.Is(err, syscall.ENOSPC), "step %d: %v", step, err)
+			require.Equal(t, expectedCount, buildCount.Swap(0), "step %d", step)
+		}
+	})
+}
+
+// interruptingStore calls onRequest before each write and read of an object, and fails the request with its error.
+type interruptingStore struct {
+	objectstore.Store
+	onRequest func() error
+}
+
+func (s interruptingStore) Put(ctx context.Context, name string, data []byte) error {
+	if err := s.onRequest(); err != nil {
+		return err
+	}
+	return s.Store.Put(ctx, name, data)
+}
+
+func (s interruptingStore) ReadAt(ctx context.Context, name string, buffer []byte, offset int64) error {
+	if err := s.onRequest(); err != nil {
+		return err
+	}
+	return s.Store.ReadAt(ctx, name, buffer, offset)
+}
+
+// requireReleasedSegments requires each of stores alone to hold every segment that the node may have deleted.
+func (f *fixture) requireReleasedSegments(stores ...objectstore.Store) {
+	for begin := uint64(1); begin < f.archive.GetReleasedHeight(); begin += 3 {
+		for _, store := range stores {
+			f.requireSegmentInCopy(store, segment{Begin: begin, End: begin + 3})
+		}
+	}
+}
+
+func TestFailureWithinAConcurrentStepReleasesOnlySegmentsInBothCopies(t *testing.T) {
+	for _, failingCount := range []int{1, 2} { // With both copies failing, the node stops as in a crash.
+		for requestLimit := int32(2); requestLimit < 100; requestLimit += 13 {
+			t.Run(fmt.Sprintf("%d copies from request %d", failingCount, requestLimit), func(t *testing.T) {
+				t.Parallel()
+				stores := []objectstore.Store{newStore(t), newStore(t)}
+				copies := slices.Clone(stores)
+				var requestCount atomic.Int32
+				for index := range failingCount {
+					copies[index] = interruptingStore{stores[index], func() error {
+						if requestCount.Add(1) > requestLimit*int32(failingCount) {
+							return syscall.ECONNRESET
+						}
+						return nil
+					}}
+				}
+				f := newFixture(t, Config{Copies: copies})
+				f.archiver.config.ConcurrentSegments = testedConcurrency
+				for range 6 {
+					for _, next := range f.archiver.series {
+						_, _ = next.runStep(f.Now)
+					}
+					f.RunJobs()
+				}
+				require.ErrorIs(t, f.archiver.GetStatus().Err, syscall.ECONNRESET)
+				f.requireReleasedSegments(stores...)
+
+				f.archive.config.Copies = stores
+				f.restartNode()
+				f.archiver.config.ConcurrentSegments = testedConcurrency
+				f.requireRelease()
+				f.requireReleasedSegments(stores...)
+			})
+		}
+	}
+}
+
+func TestTwoConcurrentArchiversCompleteBothCopies(t *testing.T) {
+	t.Parallel()
+	identity, err := age.GenerateHybridIdentity() // Each node then writes different bytes.
+	require.NoError(t, err)
+	stores := []objectstore.Store{newStore(t), newStore(t)}
+	f := newFixture(t, Config{Copies: stores, Identity: identity})
+	nodes := []*fixture{f, f.startNode(f.Reference, tipHeight, f.archive.config)}
+	ctx, cancel := context.WithCancel(t.Context())
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel()
+	for index, node := range nodes {
+		node.archiver.config.ConcurrentSegments, node.archiver.config.NodeKey[0] = testedConcurrency, byte(index)
+		tasks.Go(func() { node.archiver.Run(ctx) })
+	}
+	for _, node := range nodes {
+		require.Eventually(t, func() bool { return node.archive.GetReleasedHeight() == archivedEnd }, 2*time.Minute, 10*time.Millisecond)
+	}
+	cancel()
+	tasks.Wait()
+	f.requireReleasedSegments(stores...)
+}
+
 func TestOvertakenNodeUploadsOnlyAfterTheLagHasGrown(t *testing.T) {
 	runWithRecordingStores(t, func(t *testing.T, f *fixture, first, _ *recordingStore) {
 		other := f.startNode(f.Reference, 25, f.archive.config)
@@ -115,15 +225,15 @@ func TestOvertakenNodeUploadsOnlyAfterTheLagHasGrown(t *testing.T) {
 		}
 		f.archiver.config.ConcurrentSegments = 1
 		runStep(other)
-		for range 2 { // The first step only lists the two segments of other.
-			runStep(f)
-		}
-		require.Len(t, first.names, 3)
+		runStep(f)
+		require.Len(t, first.names, 2)
 		for range 3 {
 			runStep(other)
 		}
-		require.Len(t, first.names, 3, "the archive trails by 16 s, as it did when the node was overtaken")
+		require.Len(t, first.names, 2, "the archive trails by 19 s, as it did when the node was overtaken")
 		other.AdvanceTo(tipHeight)
+		runStep(other)
+		require.Len(t, first.names, 3)
 		runStep(other)
 		require.Len(t, first.names, 5)
 	})

@@ -23,7 +23,7 @@ import (
 )
 
 // startSeaweedFS starts a server on loopback.
-func startSeaweedFS(t *testing.T) (createBucket func() objectstore.BucketConfig, stopServer func()) {
+func startSeaweedFS(t testing.TB) (createBucket func() objectstore.BucketConfig, stopServer func()) {
 	const identities = `{"identities": [{"name": "test", "credentials": [{"accessKey": "id", "secretKey": "secret"}],
 		"actions": ["Admin"]}]}`
 	directory, ports := t.TempDir(), new(devnet.Network)
@@ -33,7 +33,7 @@ func startSeaweedFS(t *testing.T) (createBucket func() objectstore.BucketConfig,
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "s3.json"), []byte(identities), 0o600))
 	arguments := []string{
 		"server", "-dir=.", "-ip=127.0.0.1", "-s3", "-s3.config=s3.json", "-s3.port.iceberg=0", "-master.telemetry=false",
-		"-master.volumeSizeLimitMB=16", "-volume.max=64", "-master.electionTimeout=1s",
+		"-master.volumeSizeLimitMB=256", "-volume.max=512", "-master.electionTimeout=1s",
 		"-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock",
 	}
 	for index, service := range []string{"s3", "master", "volume", "filer"} {
@@ -70,13 +70,22 @@ func TestExternalHistorySurvivesASequenceOfFaultsOfSeaweedFS(t *testing.T) {
 	t.Parallel()
 	createBucket, _ := startSeaweedFS(t)
 	runFaultSequence(t, 0, RequiredCopies, func() objectstore.Store {
-		bucket, err := objectstore.NewBucket(createBucket())
-		require.NoError(t, err)
-		require.EventuallyWithT(t, func(attempt *assert.CollectT) { // A new server delays writes for 15 s.
-			require.NoError(attempt, bucket.Put(t.Context(), "first", make([]byte, 1<<16)))
-		}, time.Minute, pollInterval)
-		return newSlowStore(bucket, 5*time.Millisecond)
+		return newSlowStore(openWritableBucket(t, createBucket()), 5*time.Millisecond)
 	})
+}
+
+func openWritableBucket(t testing.TB, config objectstore.BucketConfig) objectstore.Store {
+	bucket, err := objectstore.NewBucket(config)
+	require.NoError(t, err)
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) { // A new server delays writes for 15 s.
+		require.NoError(attempt, bucket.Put(t.Context(), "first", make([]byte, 1<<16)))
+	}, time.Minute, pollInterval)
+	return bucket
+}
+
+func BenchmarkExternalRateOfSeaweedFS(b *testing.B) {
+	createBucket, _ := startSeaweedFS(b)
+	benchmarkArchiveRate(b, func() objectstore.Store { return openWritableBucket(b, createBucket()) })
 }
 
 func TestExternalSeaweedFSHoldsACopy(t *testing.T) {

@@ -40,7 +40,7 @@ type series struct {
 
 	isListed       bool // Every copy has been listed from the genesis.
 	isStandby      bool // Another node has uploaded the previous segment.
-	hasUploaded    bool // The last uploadSegments has verified what it wrote, and no other node has uploaded since.
+	hasUploaded    bool // The last uploadSegments has verified all its segments, and no other node has uploaded since.
 	isPending      bool // It counts in Archive.pendingSeriesCount.
 	hasTriedUpload bool // In the current step.
 	open           openSegment
@@ -61,8 +61,8 @@ type series struct {
 	handoverErr    error
 	// acceptedLag extends StandbyDelay. It is the archive's lowest lag in block time since another node has overtaken this one.
 	acceptedLag time.Duration
-	// releaseChecks holds the functions that wait for the results of startReleaseChecks. It is empty outside of a step.
-	releaseChecks map[segment]func() (copySet, error)
+	// releaseChecks holds those of startReleaseChecks. It is empty outside of a step.
+	releaseChecks map[segment]*releaseCheck
 	// digests holds the SHA-256 of the objects that an upload has verified, so that their release need not decode them again.
 	digests *lru.Cache[segment, protocol.Hash]
 }
