@@ -10,6 +10,7 @@ import (
 	"github.com/nalora/nalora/internal/core/chain/blockstore"
 	"github.com/nalora/nalora/internal/core/ledger/parallel"
 	"github.com/nalora/nalora/internal/core/pacing"
+	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/internal/storage/store"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
@@ -168,6 +169,10 @@ func (c *Chain) advanceDeferred(now time.Time) {
 	if len(q.headers) == 0 || !q.isIdle(now) || c.checkPinnedRecords() != nil || c.checkNoForgery() != nil {
 		return
 	}
+	if peer.NoBG && c.isYielding(now) {
+		return
+	}
+	peer.T("bgstep yielding=%t n=%d", c.isYielding(now), len(q.headers))
 	// The window also shrinks by the waits between two steps, which only larger steps amortize. So a step has a minimum for each core.
 	minStepBytes := min(pacing.MinWindowBytes*c.GetCoreCount(), pacing.MaxWindowBytes/2)
 	step := c.selectStep(uint64(max(minStepBytes, q.window.Advance(now, pacing.StepInterval, c.getMaxStepBytes()))))

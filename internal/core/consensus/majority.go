@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nalora/nalora/internal/core/peer"
 	"github.com/nalora/nalora/protocol"
 	"github.com/nalora/nalora/protocol/codec"
 	"github.com/nalora/nalora/protocol/signature"
@@ -122,6 +123,7 @@ func (e *Engine) sendMajority(now time.Time, own *ownBlock) {
 	if e.verifyTally(now, votes, &own.vote); !epoch.isMajority(epoch.sumCountedStake(votes, &own.vote)) {
 		return
 	}
+	peer.T("sendmaj v=%d n=%d", view%(1<<20), len(recipients))
 	epoch.needsMajorities = true
 	result := &Result{View: view, Header: own.header, Details: own.encodeDetails(), Majority: votes.buildCertificate(&own.vote)}
 	for _, member := range recipients {
@@ -142,6 +144,7 @@ func (e *Engine) validateResult(memberIndex int, result *Result) error {
 
 // queueResult keeps the leader's first result for a queued proposal.
 func (s *epochState) queueResult(result *Result) {
+	peer.T("gotresult v=%d maj=%t bytes=%d", result.View%(1<<20), result.Majority != nil, len(result.Details))
 	if proposal := s.findProposal(result.View); proposal != nil && !proposal.hasReceivedResult {
 		proposal.result, proposal.hasReceivedResult = result, true
 	}
@@ -202,7 +205,9 @@ func (e *Engine) storeMajorityProposal(now time.Time, proposal *pendingProposal,
 
 func (e *Engine) storeProposal(now time.Time, proposal *pendingProposal, isVoting bool) error {
 	leader := e.epoch.members[e.epoch.getLeaderIndex(proposal.view)].id
+	t0 := time.Now()
 	fillShare, err := e.config.Application.StoreProposal(now, leader, proposal.Payload, proposal.result, isVoting)
+	peer.T("stored v=%d voting=%t took=%d err=%v", proposal.view%(1<<20), isVoting, time.Since(t0).Milliseconds(), err)
 	if err == nil {
 		e.load.recordBlock(now, fillShare)
 	}
