@@ -35,6 +35,7 @@ type deferredQueue struct {
 	task
 	headers []*protocol.CertifiedHeader // In order of height.
 	window  pacing.Window
+	startedAt, pausedUntil time.Time
 	since   time.Time     // When DeferFinalization last found headers empty.
 	closing *pendingBlock // The newest closing block that headers has named, or nil.
 	// restartHeight is that of the highest block with a restart notice that this process has appended.
@@ -172,6 +173,10 @@ func (c *Chain) advanceDeferred(now time.Time) {
 	if peer.NoBG && c.isYielding(now) {
 		return
 	}
+	if peer.Has("P") && now.Sub(peer.NeededAt) < busyInterval && now.Before(q.pausedUntil) {
+		return
+	}
+	q.startedAt = now
 	peer.T("bgstep yielding=%t n=%d", c.isYielding(now), len(q.headers))
 	// The window also shrinks by the waits between two steps, which only larger steps amortize. So a step has a minimum for each core.
 	minStepBytes := min(pacing.MinWindowBytes*c.GetCoreCount(), pacing.MaxWindowBytes/2)
@@ -205,6 +210,10 @@ func (c *Chain) advanceDeferred(now time.Time) {
 
 func (c *Chain) finishDeferredStep(now time.Time, step *protocol.CertifiedHeader, err error) {
 	q := &c.deferred
+	if d := now.Sub(q.startedAt); d > 2*pacing.StepInterval {
+		q.pausedUntil = now.Add(min(7*d, 4*time.Second))
+	}
+	peer.T("bgdone %d", now.Sub(q.startedAt).Milliseconds())
 	if q.isRunning = false; err != nil {
 		q.nextAt = now.Add(retryInterval)
 	}

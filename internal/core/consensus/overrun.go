@@ -22,6 +22,7 @@ type overrunState struct {
 	count          int // Of executions.
 	at             time.Time
 	remainingViews int
+	slowView uint64
 }
 
 // ReportOverrun tells the engine that a signature check or a Tick has taken too long.
@@ -82,5 +83,8 @@ func (e *Engine) finishExecutions(now time.Time) {
 		e.ReportOverrun(now)
 	default:
 		e.overrun = overrunState{}
+		if peer.Has("O") && (verificationTime+executionTime).Seconds() > size*processingAllowance.Seconds()/2 {
+			e.overrun.slowView = e.epoch.view
+		}
 	}
 }

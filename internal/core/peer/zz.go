@@ -1,6 +1,8 @@
 package peer
-import ("os";"fmt";"time";"sync")
-var NoBG = os.Getenv("XNOBG") != ""
+import ("os";"fmt";"time";"sync";"strings")
+func Has(s string) bool { return strings.Contains(X, s) }
+var NoBG = Has("N")
+var NeededAt time.Time
 var X = os.Getenv("XV")
 var mu sync.Mutex
 var buf []byte

@@ -80,6 +80,9 @@ func (a *application) StoreProposal(
 		return 0, err
 	}
 	a.isExecuting = true
+	if isVoting {
+		peer.NeededAt = now
+	}
 	if details.Successor != nil {
 		err = a.chain.SetSuccessor(protocol.HashValue(header), details.Successor)
 	}
