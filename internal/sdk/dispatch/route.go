@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+	"github.com/nalora/nalora/internal/core/peer"
 )
 
 const (
@@ -174,6 +175,9 @@ func (r *route) adjustWindow(isFirst bool) {
 		}
 	} else if r.latency > maxUnqueuedLatency {
 		growth = 0.125
+		if peer.Has("G") {
+			growth = max(0.125, (maxQueueingDelay.Seconds()/r.latency.Seconds()-1)/3)
+		}
 	}
 	r.window = min(max(r.window+growth, minRouteWindow), maxRouteWindow)
 }
