@@ -70,6 +70,9 @@ func adjustGCPercent(maxPercent int) {
 		percent = max(computeGCPercent(liveBytes, scannableBytes, maxBaseHeadroomBytes, maxPercent),
 			computeExtendedGCPercent(liveBytes, min(scannableBytes, liveBytes), maxPercent))
 	}
+	if floor := minHeapGoal.Load(); floor > liveBytes && liveBytes > 0 {
+		percent = max(percent, int(100*(floor-liveBytes)/liveBytes))
+	}
 	if percent != readGCPercent() {
 		debug.SetGCPercent(percent)
 	}

@@ -203,7 +203,7 @@ func (n *Node) Run(ctx context.Context, role Role) error {
 	n.Network.Start()
 	n.isRunning.Store(true)
 	var tasks sync.WaitGroup
-	tasks.Go(func() { prefaultHeap(maxBaseHeadroomBytes) })
+	tasks.Go(func() { reserveHeap() })
 	tasks.Go(func() { n.watchConfig(ctx) })
 	tasks.Go(func() { n.refreshSeeds(ctx) })
 	tasks.Go(func() { n.Budget.Run(ctx, n.observed.EstimateUnwrittenBytes) })
