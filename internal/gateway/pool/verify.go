@@ -113,7 +113,7 @@ func (p *Pool) queueVerified(job []*poolEntry, invalidIndexes []int) {
 			entry.isVerified = true
 			entry.sender.verifiedSlotCount += entry.slotCount
 			if entry.isActive = !p.hasActiveVariant(entry); entry.isActive {
-				p.queue.Push(&entry.sender.flow, entry)
+				p.queue.pushEntry(entry)
 			}
 			p.releaseWaitersIfUndelivered(entry)
 		}
