@@ -62,3 +62,9 @@ The fleet cost 222 core-hours, of which 64 were its start.
 
 Questions, written before the run: the same four, on the code of the release. This time the gateways of the phones' peak share 24 four-core machines, so that they have 96 cores with their tunnels.
 The 160 candidates and the waking wallets have machines of their own, which are destroyed after `combined-full.toml`. The load has 24 machines.
+
+**Its results are lost.** It ran at 8ef539b1, but the work was interrupted before the records were fetched. Only the first summary was read: a p50 of 114 and 384 ms for batching clients, in a run whose late start voided its p99.
+
+## The third fleet
+
+Questions, written before the run: those of the second fleet, on the same machines. The wallets get 136 cores, since each needs 6.5 ms. The main number runs at 300,000, 400,000, 500,000 and 1,000,000/s.

@@ -166,3 +166,12 @@ The first needs four validators, three gateways, eight load machines and two sto
 
 **The ten minutes held for 395 s, at bb73a7fc.** Until then the shard settled 100,000/s, and the p99 of each 2 s was 224 to 1,101 ms, above 1 s in four of 198. The validators were 56% idle.
 Then the gateways reached their disk budget of 16 GiB, and refused transfers. 90 s later one volume of each store was full. 46.3 million of 60 million transfers settled.
+
+## The ninth series
+
+Question, written before the run: do the ten minutes hold with an archive that works on several segments at once? The cluster is that of the eighth series, with six load machines.
+
+## The tenth series
+
+Questions, written before the run: do the four national scenarios hold on the code of the release? Shards 0 and 9 have their full size, with 50 four-core validators and eight eight-core gateways, beside 14 light shards.
+The load has 16 eight-core machines, and the gateways' archive two stores.

@@ -104,3 +104,12 @@ Our guess is the leader's fixed work: it sends each block, with its inline batch
 ## Spread closes, a prefaulted heap and more frequent slices
 
 Question, written before the run: does c166f758 lower the latency of one-core validators against 9a2fd93f, at the peak and near saturation? One shard runs on separate machines, beside 15 light ones.
+
+The build that ran was aee93bf1, alternately with 9a2fd93f, twice each at 600,000/s. The run at the peak was void, because its setup was late. Only these figures remain of the records.
+
+| p99 in ms | aee93bf1 | 9a2fd93f |
+| --- | --- | --- |
+| Within the shard | 923; 1,174 | 787; 1,884 |
+| Across shards | 2,038; 1,715 | 2,716; 3,288 |
+
+The gain across shards shows in both pairs, and none within the shard.
