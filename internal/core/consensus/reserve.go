@@ -100,11 +100,11 @@ func (e *Engine) hasUnlockedQuorum(now time.Time) bool {
 	}), epoch.totalStake)
 }
 
-// detectLateFinalization runs before a new finalization of view is applied.
+// detectLateFinalization runs before a new finalization of view is applied. It keeps spentTime, because the block may omit the due work:
+// a faulty leader could otherwise turn any remainder of the reserve into a second use.
 func (e *Engine) detectLateFinalization(now time.Time, view uint64) {
 	if GetTerm(view) == GetTerm(e.epoch.view) && now.After(e.getBaseDeadline()) && e.getGrantedReserve() > 0 {
-		e.reserve.lateFinalizedAt = now
-		e.renewReserve()
+		e.reserve.lateFinalizedAt, e.epoch.failedStake = now, 0
 	}
 	e.reserve.returnedMembers = nil
 }
@@ -159,3 +159,8 @@ func (e *Engine) chargeReturn(now time.Time, returned peer.ID) {
 // renewReserve makes the whole reserve available once another third of the stake has led. So an honest leader's term lies between
 // any two uses, and no wait that livenessBound covers includes both.
 func (e *Engine) renewReserve() { e.epoch.failedStake, e.reserve.spentTime = 0, 0 }
+
+// isRecoveryPending reports whether a member has returned within livenessBound, and one still waits for its fence. The limit then stays.
+func (e *Engine) isRecoveryPending(now time.Time) bool {
+	return now.Sub(e.reserve.limitedAt) < livenessBound && e.hasFencedMember(now)
+}

@@ -145,21 +145,52 @@ func TestRecoveryLoadAllowanceAndReserveAddUpToLessThanTheBound(t *testing.T) {
 			t.Parallel()
 			c := startDistantCluster(t, slices.Repeat([]uint64{1}, test.memberCount), test.roundTrip)
 			c.fillShare = test.fillShare
-			c.establishLeader(c.nodes[0])
-			c.RunFor(livenessBound)
-			leaderIndexes, restarted := c.nodes[0].engine.epoch.leaderIndexes, c.nodes[test.memberCount-1]
-			for offset := range (test.memberCount - 1) / 3 {
-				faulty := c.nodes[leaderIndexes[(test.firstFaultyIndex+offset)%len(leaderIndexes)]]
-				faulty.isCensoring, faulty.withholdsVotes = true, true
-			}
-			c.killNodes(restarted)
-			c.RunFor(test.downtime)
-			c.startNodes(restarted)
-			restarted.pausedUntil = c.Now() + 400*time.Millisecond
+			c.restartBesideFaultyLeaders(test.firstFaultyIndex, c.nodes[test.memberCount-1], test.downtime, 400*time.Millisecond)
 			gap, _ := c.measureWorkGap(livenessBound + time.Second)
 			assert.Less(t, gap, livenessBound-gatewayAllowance)
 		})
 	}
+}
+
+// As above, but the reserve could be renewed within the wait: by a faulty leader's late block without work, or by a long fenced term.
+func TestReserveIsNotRenewedWithinAWaitAfterARestart(t *testing.T) {
+	for _, test := range []struct {
+		memberCount, firstFaultyIndex, restartedIndex int
+		roundTripMilliseconds, downtimeMilliseconds   time.Duration
+		pauseMilliseconds                             time.Duration
+		fillShare                                     float64
+	}{
+		{4, 0, 3, 27, 1506, 117, 0.3},
+		{7, 4, 5, 4, 2710, 373, 0.3},
+		{7, 2, 6, 41, 1265, 259, 0.3},
+		{10, 0, 4, 30, 2522, 383, 0.3},
+		{10, 0, 4, 10, 1520, 289, 1},
+	} {
+		t.Run(fmt.Sprint(test.memberCount, test.roundTripMilliseconds*time.Millisecond), func(t *testing.T) {
+			t.Parallel()
+			c := startDistantCluster(t, slices.Repeat([]uint64{1}, test.memberCount), test.roundTripMilliseconds*time.Millisecond)
+			c.fillShare = test.fillShare
+			c.restartBesideFaultyLeaders(test.firstFaultyIndex, c.nodes[test.restartedIndex],
+				test.downtimeMilliseconds*time.Millisecond, test.pauseMilliseconds*time.Millisecond)
+			gap, _ := c.measureWorkGap(2 * livenessBound)
+			assert.Less(t, gap, livenessBound-gatewayAllowance)
+		})
+	}
+}
+
+// restartBesideFaultyLeaders makes just under a third of the members censor and withhold their votes. They lead consecutive terms.
+func (c *testCluster) restartBesideFaultyLeaders(firstFaultyIndex int, restarted *testNode, downtime, catchUpTime time.Duration) {
+	c.establishLeader(c.nodes[0])
+	c.RunFor(livenessBound)
+	leaderIndexes := c.nodes[0].engine.epoch.leaderIndexes
+	for offset := range (len(c.nodes) - 1) / 3 {
+		faulty := c.nodes[leaderIndexes[(firstFaultyIndex+offset)%len(leaderIndexes)]]
+		faulty.isCensoring, faulty.withholdsVotes = true, true
+	}
+	c.killNodes(restarted)
+	c.RunFor(downtime)
+	c.startNodes(restarted)
+	restarted.pausedUntil = c.Now() + catchUpTime
 }
 
 // Each probe resets the back-off. The faulty leader before the honest ones gets the reserve only once.
