@@ -43,3 +43,11 @@ func TestHeavyChannelOfASlowShardHasFewerSlices(t *testing.T) {
 	}
 	require.Less(t, countSlices(time.Second), countSlices(stepDuration)*3/4)
 }
+
+func TestTickMeasuresTheBlockInterval(t *testing.T) {
+	h := newHarness(t)
+	h.runFor(10 * pacingWeight * stepDuration)
+	for _, id := range h.listMembers(destinationShard) {
+		require.InEpsilon(t, stepDuration, h.getRelay(id).pacer.blockInterval, 0.01)
+	}
+}
