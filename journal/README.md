@@ -183,3 +183,4 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Review of attestations, the waiting table, the data path and freezes](attestation-and-data-path-review.md)
 - [Review of unverified pages, announced credits and the load allowance](review-of-lazy-hashing-pulls-and-the-load-allowance.md)
 - [Review of the phones' transports, the SYN filter and the backlog rule](review-of-transports-and-overload.md)
+- [Review of the reserve after a restart, the relay's pacing and the heap reserve](review-of-the-reserve-pacing-and-heap.md)

@@ -36,3 +36,12 @@ func TestKnownIssueFastMajorityWithoutALeader(t *testing.T) {
 	}
 	assert.GreaterOrEqual(knownissue.ExpectFailure(t), 2*leaderStake, document.SumStake())
 }
+
+// The recovery, the load allowance and the minimum of the limited reserve add up.
+func TestKnownIssueRestartBesideFaultyLeaders(t *testing.T) {
+	c := startDistantCluster(t, slices.Repeat([]uint64{1}, 7), 34*time.Millisecond)
+	c.fillShare = 0.3
+	c.restartBesideFaultyLeaders(3, c.nodes[5], 1289*time.Millisecond, 311*time.Millisecond)
+	gap, _ := c.measureWorkGap(2 * livenessBound)
+	assert.Less(knownissue.ExpectFailure(t), gap, livenessBound)
+}
