@@ -156,22 +156,20 @@ func TestRecoveryLoadAllowanceAndReserveAddUpToLessThanTheBound(t *testing.T) {
 func TestReserveIsNotRenewedWithinAWaitAfterARestart(t *testing.T) {
 	for _, test := range []struct {
 		memberCount, firstFaultyIndex, restartedIndex int
-		roundTripMilliseconds, downtimeMilliseconds   time.Duration
-		pauseMilliseconds                             time.Duration
+		roundTrip, downtime, catchUpTime              time.Duration
 		fillShare                                     float64
 	}{
-		{4, 0, 3, 27, 1506, 117, 0.3},
-		{7, 4, 5, 4, 2710, 373, 0.3},
-		{7, 2, 6, 41, 1265, 259, 0.3},
-		{10, 0, 4, 30, 2522, 383, 0.3},
-		{10, 0, 4, 10, 1520, 289, 1},
+		{4, 0, 3, 27 * time.Millisecond, 1506 * time.Millisecond, 117 * time.Millisecond, 0.3},
+		{7, 4, 5, 4 * time.Millisecond, 2710 * time.Millisecond, 373 * time.Millisecond, 0.3},
+		{7, 2, 6, 41 * time.Millisecond, 1265 * time.Millisecond, 259 * time.Millisecond, 0.3},
+		{10, 0, 4, 30 * time.Millisecond, 2522 * time.Millisecond, 383 * time.Millisecond, 0.3},
+		{10, 0, 4, 10 * time.Millisecond, 1520 * time.Millisecond, 289 * time.Millisecond, 1},
 	} {
-		t.Run(fmt.Sprint(test.memberCount, test.roundTripMilliseconds*time.Millisecond), func(t *testing.T) {
+		t.Run(fmt.Sprint(test.memberCount, test.roundTrip), func(t *testing.T) {
 			t.Parallel()
-			c := startDistantCluster(t, slices.Repeat([]uint64{1}, test.memberCount), test.roundTripMilliseconds*time.Millisecond)
+			c := startDistantCluster(t, slices.Repeat([]uint64{1}, test.memberCount), test.roundTrip)
 			c.fillShare = test.fillShare
-			c.restartBesideFaultyLeaders(test.firstFaultyIndex, c.nodes[test.restartedIndex],
-				test.downtimeMilliseconds*time.Millisecond, test.pauseMilliseconds*time.Millisecond)
+			c.restartBesideFaultyLeaders(test.firstFaultyIndex, c.nodes[test.restartedIndex], test.downtime, test.catchUpTime)
 			gap, _ := c.measureWorkGap(2 * livenessBound)
 			assert.Less(t, gap, livenessBound-gatewayAllowance)
 		})
