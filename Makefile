@@ -16,10 +16,11 @@ WITH_TOOLS = PATH="$(CURDIR)/.tools/bin:$$PATH"
 build:
 	go build -o bin/ ./cmd/...
 
-# Needs only Go. `make lint` runs go vet. The scenarios of nalora-bench check the 3 s bound in real time,
-# so they run after the other packages, whose linkers and tests saturate the cores and the disk.
+# Needs only Go. `make lint` runs go vet. The gateway's tests fill disk budgets within a minute, and the scenarios of nalora-bench check
+# the 3 s bound. So each runs alone after the other packages, whose linkers and tests saturate the cores and the disk.
 test:
-	go test -short -vet=off -timeout 30m $$(go list ./... | grep -v '/cmd/nalora-bench$$')
+	go test -short -vet=off -timeout 30m $$(go list ./... | grep -v -e '/internal/gateway$$' -e '/cmd/nalora-bench$$')
+	go test -short -vet=off -timeout 30m ./internal/gateway
 	go test -short -vet=off -timeout 30m ./cmd/nalora-bench
 
 # Checks the packages that differ from BASE, and those that import them.
