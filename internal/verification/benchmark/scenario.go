@@ -72,10 +72,11 @@ type Network struct {
 	// Program is what the nodes run at the start, relative to the scenario file. The default is this program.
 	Program string `toml:"program" json:"program,omitempty"`
 	// LightStakes and LightAccounts replace Stakes and Accounts on LightShards, which are those outside a non-empty Load.PartyShards.
+	// Those shards have no faults and no balance reads.
 	LightStakes   []uint64 `toml:"light_stakes" json:"light_stakes,omitempty"`
 	LightAccounts int      `toml:"light_accounts" json:"light_accounts,omitempty"`
 	LightShards   []int    `toml:"-" json:"light_shards,omitempty"`
-	// RecentKeys is protocol.Genesis.RecentKeys.
+	// RecentKeys is protocol.Genesis.RecentKeys, the number of payment keys that a shard remembers.
 	RecentKeys uint64 `toml:"recent_keys" json:"recent_keys,omitempty"`
 }
 
@@ -125,7 +126,7 @@ type Load struct {
 	Gateways        []int   `toml:"gateways" json:"gateways,omitempty"` // The indexes that it uses in each shard; by default all.
 	// ForwardHops is how often the credit of a new account is forwarded, through further new accounts to a wallet, on top of Rate.
 	ForwardHops int `toml:"forward_hops" json:"forward_hops,omitempty"`
-	// RetryShare is the share of the generated submissions that repeat a recent transfer. They come on top of Rate.
+	// RetryShare is the share of the generated submissions that repeat one of the last 262,144 transfers, on top of Rate.
 	RetryShare float64     `toml:"retry_share" json:"retry_share,omitempty"`
 	HotRegions []HotRegion `toml:"hot_region" json:"hot_regions,omitempty"`
 	// HotAccountShare is the share of generated transfers whose recipient is replaced by HotAccount.
@@ -147,7 +148,7 @@ type HotRegion struct {
 	Share float64  `toml:"share" json:"share"`
 }
 
-// Wake is a group of wallets that catch up and read their balance at the same time.
+// Wake is a group of wallets that catch up and read their balance. They all start within one second.
 type Wake struct {
 	At             Duration `toml:"at" json:"at"`
 	Wallets        int      `toml:"wallets" json:"wallets"`
