@@ -51,6 +51,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Sync, relay and block fetching: one state per source, one retry component](sync-sources.md)
 - [Health from reported votes, and one list of conditions](health.md)
 - [Activating a version without a stop](rolling-upgrades.md)
+- [Following the upgrade and recovery guides](following-the-guides.md)
 
 ## Speed and storage
 
