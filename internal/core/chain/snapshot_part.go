@@ -77,7 +77,7 @@ type snapshotLayout struct {
 	channels   []protocol.Channel
 }
 
-// findNextPart returns the part after id, unless that is the last.
+// findNextPart returns the part after id, unless that is the last. id can be any that a peer has requested.
 func (l *snapshotLayout) findNextPart(id PartID) (next PartID, isFound bool) {
 	next = PartID{Kind: id.Kind, Height: l.height, Destination: id.Destination, Index: id.Index + 1}
 	switch id.Kind {
@@ -94,6 +94,8 @@ func (l *snapshotLayout) findNextPart(id PartID) (next PartID, isFound bool) {
 		return PartID{Kind: PartManifest, Height: l.height}, true
 	case next.Kind == PartChunk && next.Index >= l.chunkCount:
 		return l.findOutbox(0)
+	case next.Kind == PartOutbox && int(next.Destination) >= len(l.channels):
+		return id, false
 	case next.Kind == PartOutbox && next.Index >= l.channels[next.Destination].Outbox.Size:
 		return l.findOutbox(next.Destination + 1)
 	}

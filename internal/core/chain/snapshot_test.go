@@ -446,3 +446,27 @@ func FuzzRestorePart(f *testing.F) {
 		}
 	})
 }
+
+func TestRequestForAnyPartGetsAResponseOrAnError(t *testing.T) {
+	source := chaintest.NewNode(t, buildReference(t, 1, 1), chain.Config{})
+	source.AdvanceTo(3)
+	shardCount := protocol.ShardID(len(source.GetCommitted().Channels))
+	readPart(t, source, chain.PartID{Kind: chain.PartHeader})
+	for kind := chain.PartHeader; kind <= chain.PartOutbox; kind++ {
+		for _, destination := range []protocol.ShardID{0, 1, shardCount, protocol.MaxShards - 1} {
+			for _, index := range []uint64{0, 1, 256, math.MaxInt32, math.MaxInt64, math.MaxUint64 - 1, math.MaxUint64} {
+				id := chain.PartID{Kind: kind, Height: 3, Destination: destination, Index: index}
+				request := chain.PartRequest{PartID: id, MinBytes: 1 << 20}
+				var isAnswered bool
+				source.ServeParts(source.Now, protocol.PublicKey{1}, request, func(_ time.Time, parts chain.PartList, err error) {
+					isAnswered = err != nil || len(parts) > 0
+					if kind == chain.PartOutbox && destination >= shardCount {
+						require.ErrorIs(t, err, chain.ErrUnavailable)
+					}
+				})
+				source.RunJobs()
+				require.True(t, isAnswered, "%+v", request)
+			}
+		}
+	}
+}
