@@ -146,6 +146,9 @@ func (h *host) waitForReplica() *replica.Replica {
 func (s *shard) waitForClosingNotarization() {
 	first := s.validators[0]
 	s.RunUntil(s.plan.epochDuration, func() bool {
+		if first.process == nil { // interruptDownload has cut its power.
+			return false
+		}
 		block := first.process.replica.Chain().GetPendingBlock(first.process.replica.GetStatus(first.getTime()).RestartBlock)
 		return block != nil && block.Header.IsClosing()
 	})
