@@ -27,7 +27,8 @@ const (
 	validatorUploadDelay = 8 * time.Second
 	// standbyDelay exceeds the time that a busy gateway needs for a segment.
 	standbyDelay = 3 * time.Second
-	// A node archives one segment at a time for each core but one, and for each memoryPerSegment of its memory limit.
+	// ConcurrentSegments is one for each core but one, and for each memoryPerSegment of the memory limit. A gateway holds up to four
+	// times as many objects: those of blocks and of receipts, both for their upload and for their release.
 	maxConcurrentSegments = 4
 	memoryPerSegment      = 2 << 30
 )
