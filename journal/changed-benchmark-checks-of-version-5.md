@@ -21,3 +21,10 @@ that a backlog explained, and no exception covers a backlog. It also accepted a 
 and a client needs time to leave a gateway that the test itself made faulty. Every test passed with it.
 
 With a lost load process, the balances of the accounts that its rows name hold only within a range, and money that is lost within it goes unseen. The report counts those as `inexact_facts`.
+
+## From 9a2fd93f to ff312ba2
+
+| Check | Verdict of a second reader |
+| --- | --- |
+| The phones' load repeats a payment once after `fee_above_limit` (98896928) | **Weaker.** That refusal no longer leaves a transfer unsettled. It applies only to a first contact whose call outlasted the maximum age of a header, as the SDK documents. The record counts the refusal, and the latency includes both payments. |
+| `readReport` in `run_test.go` | Stricter: it no longer replaces `1e999` before it parses the report. |

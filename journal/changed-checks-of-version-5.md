@@ -75,3 +75,21 @@ No second reader has checked these yet.
 | `TestOrdersOfOneGatewayNeitherSlowABlockNorHaveAnothersSkipped` | 16 orders per batch instead of 32 | An order costs 128, so that the largest proposal still has at most 256. |
 | `TestBlockLimitGrowsAfterQuickViewsAndShrinksAfterSlowOnes` | 15 full blocks to reach the maximum, and the credit limit at both ends instead of its half | Credits no longer grow above a cost of 12,288. |
 | Simulator seeds that 3 divides | Every block may be proposed early | Their blocks are otherwise too small. |
+
+## From 9a2fd93f to ff312ba2
+
+A reader who wrote none of these changes compared the changed and removed assertions. All verdicts rest on reading. [Another review](review-of-the-reserve-pacing-and-heap.md#changed-checks) has those of the relay's pacing and of the reserve.
+
+| Check | Verdict |
+| --- | --- |
+| The simulator's `requireProgress` (94d7aa4f) | Stricter. Each host must pass the highest height of the listed hosts of its own shard. It had to pass the first host's, which proved nothing about another shard. |
+| The simulator's bounds without a fast majority (5928273a) | Stricter. They grow by the catch-up time, where they were suspended and then restarted. |
+| A transfer at a cut-off gateway (5928273a) | **Weaker, and justified.** No promise covers a gateway that reaches no member. Only `cutOffHost` sets the exemption, and a test shows the violation exactly 3 s after the reconnection. |
+| `ISOLATION` beside interrupted downloads (5928273a) | **Weaker, and justified.** Its 8 s restart while the quorum needs a member that the simulator restarted during its download. A member that never caught up would keep that exemption, but `LIVENESS` has none and would fail. |
+| The tests of forgotten orders | Stricter. Two expected failures are ordinary tests, and pass without the higher counter that the deleted test needed. |
+| `TestRestartOrderRaisesOnlyTheCounterOfItsShard`, now `TestRegistryListsEachRestartOrderOnce` | It asserts the opposite for a lower order, because [orders are recognized by hash](forgotten-orders.md). A repeated order is still refused. |
+| `TestOutboxProofOfAnAbandonedEpochIsIgnored`, `TestSliceOfALaterEpochBelowAnOrdersViewIsRefused` | Stricter: they also refuse an unconfirmed branch. |
+| The seeded bug "order confirmed before its execution", `TestDirectIntervalFollowsTheViewsAndTheChannels`, `TestOnlyKeptLinksSurviveTheIdleTimeout` | The same assertions on renamed code |
+| `TestCheckpointExcludesALaterSnapshotOfARetiredCommittee` | Stricter. It also requires that the refused snapshot is the forged one. |
+| `TestDiskBudgetHoldsThroughAnOutageOfTheArchive…` | Weaker in detail: it repeats its probe if the gateway has room again. The bound on the used bytes is unchanged. |
+| `scripts/promise-check` | As strict for the earlier operations. The new exemptions apply only to pledges and to the SDK's captures, releases, requests and refunds, which have checkers of their own. |

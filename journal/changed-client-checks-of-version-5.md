@@ -57,3 +57,10 @@ These files are no longer refused for their form. Each is paid only if a total t
 | `TestEveryStatementOfUnitIsChecked` | `Danish kroner` is now refused as another currency. `Gift points` keeps the case of an unknown one. |
 | `TestKnownIssueUnlistedCurrencyNameIsIgnored` | Its Finnish title is now refused, in an ordinary test, so it has a title in slang. |
 | `requests.js` | The gateways are unreachable from the reload until the next credit. That forces an order in which the page hid this credit. |
+
+## From 9a2fd93f to ff312ba2
+
+| Check | Verdict of a second reader |
+| --- | --- |
+| `TestPhoneWithoutAnyResponseAlternatesTransports…` (8ef539b1) | **Weaker, and repaired.** A dial now lives for at least 2 s, so the limit of two open dials could not stay, but the test had dropped every limit. It requires at most three, which is what it observes. It fails if no stale dial is closed. |
+| `TestLateResultsShrinkAWindowToItsFloorAndTimelyOnesRestoreIt` | Stricter. The latency of 375 ms is the same under another name, and it has a case of 500 ms. |

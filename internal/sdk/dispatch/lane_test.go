@@ -273,6 +273,8 @@ func TestPhoneWithoutAnyResponseAlternatesTransportsAndKeepsOneOldDial(t *testin
 		isOldDial := func(a *Attempt) bool { return a.isDialing() && f.now.Sub(a.startedAt) >= minDialLifetime }
 		require.False(t, slices.ContainsFunc(f.open[slices.Index(f.open, oldestDial)+1:], isOldDial))
 		require.False(t, oldestDial.IsClosed())
+		dials := slices.DeleteFunc(slices.Clone(f.open), func(a *Attempt) bool { return !a.isDialing() })
+		require.LessOrEqual(t, len(dials), 3, "the oldest dial, and two within minDialLifetime")
 	}
 }
 
