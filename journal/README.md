@@ -93,6 +93,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [What the fixes of version 4 cost](costs-of-version-4.md)
 - [Chain storage: flat files instead of Pebble](chain-storage.md)
 - [The archive and the disk budget](archive.md)
+- [An archive that keeps up with 100,000 transfers a second](archive-pipeline.md)
 - [Surviving the loss of a region](lost-region.md)
 - [Memory of a large state, and the cost of a checkpoint](state-memory.md)
 - [Reading idle accounts from the checkpoint](paged-state.md)
