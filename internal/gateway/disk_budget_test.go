@@ -79,17 +79,26 @@ func TestDiskBudgetHoldsThroughAnOutageOfTheArchiveWhichThenServesANewGateway(t 
 	payer := c.openAccount(first, client.Options{})
 	oldest, stopPaying := c.settlePayment(payer), c.payUntilStopped(payer)
 
-	c.waitForStatus(first, hasConditions(health.CodeArchiveFailing, health.CodeDiskBudgetReached))
-	refused, err := payer.SignPayment(c.ctx, client.Payment{Recipient: oldest.Receipt.Counterparty, Amount: 1, Nonce: 1})
-	require.NoError(t, err)
-	_, err = connectAPI(first).SubmitOne(c.ctx, &api.SubmitOneRequest{Transaction: refused.Bytes()})
-	require.ErrorContains(t, err, "disk")
+	// The usage falls when a checkpoint replaces another, so the gateway can have room again after it has reported none.
+	admittedCount := 0
+	for ; ; admittedCount++ {
+		c.waitForStatus(first, hasConditions(health.CodeArchiveFailing, health.CodeDiskBudgetReached))
+		nonce := uint64(admittedCount) + 1
+		probe, err := payer.SignPayment(c.ctx, client.Payment{Recipient: oldest.Receipt.Counterparty, Amount: 1, Nonce: nonce})
+		require.NoError(t, err)
+		if _, err = connectAPI(first).SubmitOne(c.ctx, &api.SubmitOneRequest{Transaction: probe.Bytes()}); err != nil {
+			require.ErrorContains(t, err, "disk")
+			break
+		}
+		require.Less(t, admittedCount, 3, "the gateway keeps admitting transfers while it reports no room")
+		time.Sleep(time.Second) // The conditions are evaluated twice a second.
+	}
 	usedBytes, err := diskbudget.MeasureDirectory(first.Config.DataDirectory)
 	require.NoError(t, err)
 	require.LessOrEqual(t, usedBytes, uint64(budgetMiB<<20))
 
 	require.NoError(t, os.Mkdir(copies[1].Directory, 0o700))
-	paidCount := stopPaying()
+	paidCount := stopPaying() + admittedCount
 	c.settlePayment(payer)
 	c.overrides.MaxCatchUpBytes = 1
 	c.startNodes(second)
