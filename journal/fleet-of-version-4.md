@@ -7,7 +7,7 @@
 1. Where does the main job's time go at full size: at the union's peak from firms and from phones, and at the network's limit?
 2. What is that limit, and does the busiest shard, a gateway or the load set it? How far does concentrated cross-shard traffic lower it?
 3. What does the loss of every shard's leader cost near the limit?
-4. Do the brief's three failures at once still violate `LIVENESS`?
+4. Do three failures at once still violate `LIVENESS`?
 
 The smallest cluster that answers them has a one-core machine per validator, 48 four-core gateway machines and 16 eight-core load machines: 720 cores.
 

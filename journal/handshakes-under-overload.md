@@ -51,7 +51,7 @@ Shared, one run each, from the second after the onset.
 | 30 firms, 2,500/s | | **0 to 3,400, and 700 on average** |
 
 Three runs with datagrams on the benchmark machine, whose host was disturbed, averaged 446, 602 and **322** per second, so one missed the 90%.
-Under a flood by a ticket holder the p99 of payments is 351 to 375 ms. It was 44 ms in an earlier session, and the cause was not examined.
+Under a flood by a ticket holder the p99 of payments is 351 to 375 ms. It was 44 ms in an earlier series of runs, and the cause was not examined.
 
 Recovery is missed too. With the whole core back and the load at its rated capacity, the p99 of datagrams was still 4.6 s after 3 s, because the dropped phones had opened connections.
 For browsers 62% of the time is `accept` and `close`, since each opens six connections. Leaving them to the kernel would also delay other sources, whose connections share its queue.
