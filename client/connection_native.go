@@ -88,7 +88,7 @@ func (n *connection) sendThrough(roundTrip func(*http.Request) (*http.Response, 
 	}
 	if asksForGrant && (response.TLS == nil || response.TLS.Version >= tls.VersionTLS13) {
 		if grant, err := datagram.ParseGrant(response.Header.Get(datagram.GrantHeader)); err == nil {
-			n.recordGrant(grant, false)
+			n.recordGrant(time.Now(), grant)
 		}
 	}
 	n.recordResponse(request.Method, request.URL.Path, response.Header.Get, sentAt)

@@ -42,25 +42,34 @@ func (n *connection) HasTicket(now time.Time) bool {
 	return record.hasGrant(now) && !record.isBlocked(now)
 }
 
-// needsGrant reports whether an HTTPS request should ask for a ticket. That costs nothing, so one is replaced long before it expires.
+// needsGrant reports whether an HTTPS request should ask for a ticket. That costs nothing, so a session is replaced long before it ends.
 func (n *connection) needsGrant(now time.Time) bool {
 	const renewalAge = 24 * time.Hour
 	if n.tickets == nil || n.tickets.dial == nil {
 		return false
 	}
 	record := n.tickets.getRecord(n.gateway)
-	return record.isRejected || !record.hasGrant(now) || now.Sub(record.issuedAt.Time()).Abs() >= renewalAge
+	return record.isRejected || !record.hasGrant(now) || record.computeSessionAge(now) >= renewalAge
 }
 
-// recordGrant stores a grant. isReply means that it has arrived in a datagram.
-func (n *connection) recordGrant(grant *datagram.Grant, isReply bool) {
+// recordGrant stores the grant of an HTTPS response, which starts a session.
+func (n *connection) recordGrant(now time.Time, grant *datagram.Grant) {
 	n.tickets.updateRecord(n.gateway, func(record *ticketRecord) {
 		if len(grant.Ticket) > 0 {
-			record.grant, record.issuedAt, record.isRejected = *grant, protocol.NewTimestamp(time.Now()), false
+			record.setGrant(now, grant)
+			record.handshakeAt = record.issuedAt
 		}
-		if record.roundTripMicros = uint64(n.GetRoundTripTime().Microseconds()); isReply {
-			record.failureCount = 0
+		record.roundTripMicros = uint64(n.GetRoundTripTime().Microseconds())
+	})
+}
+
+// recordRenewal stores the grant of a reply in the session from handshakeAt, unless a later session has replaced that one.
+func (n *connection) recordRenewal(now time.Time, grant *datagram.Grant, handshakeAt protocol.Timestamp) {
+	n.tickets.updateRecord(n.gateway, func(record *ticketRecord) {
+		if len(grant.Ticket) > 0 && record.handshakeAt == handshakeAt {
+			record.setGrant(now, grant)
 		}
+		record.roundTripMicros, record.failureCount = uint64(n.GetRoundTripTime().Microseconds()), 0
 	})
 }
 
@@ -78,6 +87,7 @@ type datagramSource struct {
 	gateway      *connection
 	socket       net.Conn
 	openedAt     time.Time
+	handshakeAt  protocol.Timestamp // Of the exchange's grant.
 	messages     [][]byte
 	stopWatching func() bool
 
@@ -104,12 +114,13 @@ func (n *connection) findDatagramAddress(grant *datagram.Grant) (string, error) 
 func (n *connection) openExchange(
 	ctx context.Context, request datagram.Request, timeout time.Duration,
 ) (*datagramSource, *datagram.Reply, error) {
-	grant := n.tickets.getRecord(n.gateway).grant
-	address, err := n.findDatagramAddress(&grant)
+	stored := n.tickets.getRecord(n.gateway)
+	address, err := n.findDatagramAddress(&stored.grant)
 	if err != nil {
 		return nil, nil, err
 	}
-	s := &datagramSource{gateway: n, openedAt: time.Now(), exchange: exchange.New(grant, request, n.GetRoundTripTime())}
+	s := &datagramSource{gateway: n, openedAt: time.Now(), handshakeAt: stored.handshakeAt}
+	s.exchange = exchange.New(stored.grant, request, n.GetRoundTripTime())
 	if s.socket, err = n.tickets.dial(ctx, n.gateway, address); err != nil {
 		return nil, nil, err
 	}
@@ -180,7 +191,7 @@ func (s *datagramSource) readReply() (reply *datagram.Reply, err error) {
 // recordReply does for a reply what connection.recordResponse does for the headers of a response.
 func (s *datagramSource) recordReply(reply *datagram.Reply) {
 	n := s.gateway
-	n.recordGrant(&reply.Grant, true)
+	n.recordRenewal(time.Now(), &reply.Grant, s.handshakeAt)
 	n.repliedAt.Store(time.Now().UnixNano())
 	n.discovery.recordAnnouncement(n, strconv.FormatUint(reply.ListSequence, 10))
 	n.clockOffset.recordTime(reply.Time.Time(), s.openedAt, time.Now())

@@ -41,7 +41,7 @@ func TestOnlyAStatementAboutItsOwnNetworkAndShardOpensAnEpoch(t *testing.T) {
 			client := &Client{ctx: t.Context(), network: &Network{ID: network}, tickets: newTicketBook(network, &options)}
 			client.discovery.client = client
 			witness := client.newConnection(Gateway{Shard: 1, URL: "https://gateway.test"})
-			witness.recordGrant(&grant, false)
+			witness.recordGrant(time.Now(), &grant)
 			state, err := witness.queryEpoch(t.Context(), 7, withClosingHash)
 			require.NoError(t, err)
 			require.Equal(t, isOpen, state.isOpen, statement)

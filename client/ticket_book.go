@@ -28,6 +28,7 @@ type ticketRecord struct {
 	url             string
 	grant           datagram.Grant
 	issuedAt        protocol.Timestamp // By the local clock. It is zero without a grant.
+	handshakeAt     protocol.Timestamp // When an HTTPS response brought grant, or the one that it renews. By the local clock.
 	roundTripMicros uint64
 	failureCount    uint8
 	failedAt        protocol.Timestamp
@@ -38,13 +39,23 @@ func (r *ticketRecord) Code(c *codec.Codec) {
 	c.String(&r.url, maxURLBytes)
 	r.grant.Code(c)
 	r.issuedAt.Code(c)
+	r.handshakeAt.Code(c)
 	c.Varint(&r.roundTripMicros)
 	c.Uint8(&r.failureCount)
 	r.failedAt.Code(c)
 }
 
+func (r *ticketRecord) setGrant(now time.Time, grant *datagram.Grant) {
+	r.grant, r.issuedAt, r.isRejected = *grant, protocol.NewTimestamp(now), false
+}
+
 func (r *ticketRecord) hasGrant(now time.Time) bool {
-	return r.issuedAt != 0 && now.Sub(r.issuedAt.Time()).Abs().Seconds() < float64(r.grant.LifetimeSeconds)
+	return r.issuedAt != 0 && now.Sub(r.issuedAt.Time()).Abs().Seconds() < float64(r.grant.LifetimeSeconds) &&
+		r.computeSessionAge(now) < datagram.MaxSessionAge
+}
+
+func (r *ticketRecord) computeSessionAge(now time.Time) time.Duration {
+	return now.Sub(r.handshakeAt.Time()).Abs()
 }
 
 func (r *ticketRecord) isBlocked(now time.Time) bool {

@@ -9,8 +9,11 @@
 // It departs from that RFC in these points:
 //
 //   - The keys are random and travel in the HTTPS response instead of being exported from TLS, so a reverse proxy can terminate TLS.
-//   - A client holds one ticket instead of eight. It reuses that until a reply arrives, and repeats an exchange's ID, so an observer can
-//     link those datagrams across a change of address.
+//   - A client holds one ticket instead of eight. It reuses that until a reply brings another, which a refusal in an overload does not,
+//     and repeats an exchange's ID. So an observer can link those datagrams across a change of address.
+//   - A master key seals for an hour instead of a day, so a ticket shows an observer the hour in which it was issued.
+//   - A rejection before the first reply ends the exchange at once instead of at the next repetition, because a payer waits. The client
+//     then uses HTTPS, and keeps its ticket until that has brought another.
 //   - Each Grant has new keys, so a stolen key exposes no earlier exchange.
 //   - The AEAD is AES-256-GCM with random nonces, because the standard library has no AES-SIV.
 //   - A gateway keeps an exchange until it can push the result. A rising counter keeps a replay from redirecting that push.

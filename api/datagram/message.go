@@ -16,6 +16,9 @@ const (
 	GrantPath = "/v1/ticket"
 	// TicketLifetime is the time for which a gateway accepts a ticket.
 	TicketLifetime = 7 * 24 * time.Hour
+	// MaxSessionAge ends the renewals of the Grant of an HTTPS response. Each Reply brings the next keys, so a stolen key exposes all of
+	// them. The client enforces it too, because a thief can reply instead of the gateway.
+	MaxSessionAge = 30 * 24 * time.Hour
 	// MaxSilence is the time after which a gateway forgets an exchange without a request. It is also the shortest timeout of common NATs.
 	MaxSilence = 30 * time.Second
 

@@ -26,8 +26,6 @@ import (
 const (
 	// RotationInterval keeps a master key far below the 2^32 messages that random nonces permit.
 	RotationInterval = time.Hour
-	// MaxSessionAge ends the renewal of tickets. Each reply brings the next keys, so a stolen key exposes them until the next handshake.
-	MaxSessionAge = 30 * 24 * time.Hour
 
 	maxKeyAge  = datagram.TicketLifetime + RotationInterval
 	maxKeys    = int(maxKeyAge/RotationInterval) + 1
@@ -131,7 +129,7 @@ func (k *Keyring) IssueGrant(now time.Time, session Session) datagram.Grant {
 	content = append(append(append(content, keys.Request[:]...), keys.Reply[:]...), origin[:]...)
 	content = binary.BigEndian.AppendUint64(content, uint64(session.StartedAt))
 	sealed := master.aead.Seal(append(make([]byte, 0, ticketBytes), master.id[:]...), nil, content, master.id[:])
-	lifetime := min(max(0, MaxSessionAge-now.Sub(session.StartedAt.Time())), datagram.TicketLifetime)
+	lifetime := min(max(0, datagram.MaxSessionAge-now.Sub(session.StartedAt.Time())), datagram.TicketLifetime)
 	return datagram.Grant{Keys: keys, Ticket: sealed, LifetimeSeconds: uint64(lifetime / time.Second)}
 }
 
@@ -152,7 +150,7 @@ func (k *Keyring) OpenTicket(now time.Time, ticket []byte) (keys datagram.Keys, 
 		const keyBytes = len(datagram.Key{})
 		session.Origin = netip.AddrFrom16([16]byte(content[2*keyBytes:])).Unmap()
 		session.StartedAt = protocol.Timestamp(binary.BigEndian.Uint64(content[2*keyBytes+16:]))
-		if now.Sub(session.StartedAt.Time()).Abs() < MaxSessionAge {
+		if now.Sub(session.StartedAt.Time()).Abs() < datagram.MaxSessionAge {
 			return datagram.Keys{Request: datagram.Key(content), Reply: datagram.Key(content[keyBytes:])}, session, nil
 		}
 	}

@@ -64,7 +64,7 @@ func TestKeyIsErasedOnceItsLastTicketHasExpired(t *testing.T) {
 }
 
 func TestRenewalsEndWithTheirSession(t *testing.T) {
-	now := startTime.Add(MaxSessionAge)
+	now := startTime.Add(datagram.MaxSessionAge)
 	keyring := openKeyring(t, now, filepath.Join(t.TempDir(), "keys"))
 	require.EqualValues(t, datagram.TicketLifetime/time.Second, keyring.IssueGrant(startTime, session).LifetimeSeconds)
 	grant := keyring.IssueGrant(now.Add(-time.Minute), session)
