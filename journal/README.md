@@ -123,6 +123,8 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [The cost of a wake-up](wake-up.md)
 - [Witnesses without a handshake](attestations.md)
 - [Keeping phones off TLS when gateways are slow](handshakes-under-overload.md)
+- [Ten times the capacity over HTTPS](https-overload.md)
+- [The goals for phones and firms, as measured](phones-goals.md)
 
 ## Wallets and payments
 
@@ -168,6 +170,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Review of what a node accepts from its peers](node-review.md)
 - [Review of the clients and the gateway API](client-review.md)
 - [Review of tickets, signature sums and the bound on streams](review-of-tickets-and-signatures.md)
+- [Review of the ticket protocol against RFC 8915](review-against-rfc-8915.md)
 - [Review of the state machine, `Exchange` and the datagram reader](review-of-the-state-machine-and-exchange.md)
 - [Review of the clients' checks that changed for version 5](changed-client-checks-of-version-5.md)
 - [Safe defaults of the wallets](wallet-defaults.md)

@@ -1,7 +1,7 @@
 # Ten times the capacity over HTTPS
 
 **Problem.** With a tenth of a core, `phones-overload.toml` settled 19 to 42 of a capacity of 50 browsers per second, and 0 to 4,300 of 2,500 transfers per second from 30 firms.
-The figures below are single runs on 16 cores of a busy Zen 5 machine, from the second after the onset.
+[The table of all goals](phones-goals.md) has the final figures. Those below are single runs on 16 cores of a busy Zen 5 machine, from the second after the onset.
 
 ## Connections
 
