@@ -62,16 +62,31 @@ func loadSample(t *testing.T, version protocol.FormatVersion, name string, curre
 // Another process wrote the samples, so this also shows that execution depends on nothing in this one.
 func TestCommittedBlocksReplayAndTheirSnapshotRestores(t *testing.T) {
 	for _, version := range sampleVersions {
-		checkSamples(t, version)
+		_, chain := buildSampleChains(t, version)
+		checkSamples(t, chain, "")
 	}
 }
 
-func checkSamples(t *testing.T, version protocol.FormatVersion) {
-	_, chain := buildSampleChains(t, version)
+func TestCommittedAuthorizationsReplayAndTheirSnapshotRestores(t *testing.T) {
+	other, chain := newChains(t, sampleOptions)
+	other.Version, chain.Version = protocol.Version5, protocol.Version5
+	payer := chain.GetAccount(1)
+	ids, _ := createAuthorizations(chain, payer, newHoldTerms(chain, 100, time.Minute), 2)
+	chain.AppendTransactions(newCapture(chain, protocol.Capture{Authorization: ids[0], Legs: []protocol.CaptureLeg{
+		{Recipient: chain.GetAccount(2).Address, Amount: 10},
+		{Recipient: other.GetAccount(2).Address, Amount: 60, Reference: []byte("order")},
+	}}, 1))
+	checkSamples(t, chain, "authorizations-")
+	require.EqualValues(t, 130, readReserve(chain, payer.Address).GetHeldAmount())
+}
+
+// checkSamples replaces the state of chain by that of the files whose names begin with prefix.
+func checkSamples(t *testing.T, chain *ledgertest.Chain, prefix string) {
+	version := chain.Version
 	state := chain.Network.NewState(t, 1)
 	for _, result := range chain.Results[1:] {
 		var block protocol.Block
-		sample := loadSample(t, version, fmt.Sprintf("block-%d.bin", result.Block.Header.Height), codec.Encode(result.Block))
+		sample := loadSample(t, version, prefix+fmt.Sprintf("block-%d.bin", result.Block.Header.Height), codec.Encode(result.Block))
 		require.NoError(t, codec.Decode(sample, &block))
 		_, err := state.Replay(&block)
 		require.NoError(t, err)
@@ -79,10 +94,10 @@ func checkSamples(t *testing.T, version protocol.FormatVersion) {
 	}
 	snapshot := state.Snapshot()
 	restorer, err := ledger.NewRestorer(chain.Network.Genesis, &state.Head().Header,
-		loadSample(t, version, "manifest.bin", snapshot.EncodeManifest()))
+		loadSample(t, version, prefix+"manifest.bin", snapshot.EncodeManifest()))
 	require.NoError(t, err)
 	for index := range restorer.CountChunks() {
-		sample := loadSample(t, version, fmt.Sprintf("chunk-%d.bin", index), snapshot.EncodeChunk(index))
+		sample := loadSample(t, version, prefix+fmt.Sprintf("chunk-%d.bin", index), snapshot.EncodeChunk(index))
 		require.NoError(t, restorer.AddChunk(index, sample))
 	}
 	chain.State, err = restorer.Finish()
