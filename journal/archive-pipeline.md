@@ -45,6 +45,16 @@ These rates include the first step, which has one segment, and the last release.
 
 The first run also paid for a new machine's first use of its memory, and its load processes were late, so its latency overstates the difference. Its equal gateways and larger stores show the repeated uploads.
 
+## Ten minutes
+
+**On one machine the run failed,** at 1fc38fe9, with a budget of 9 GiB. The machine's 128 GiB held the nodes, their data and two load processes with 60 million signed transfers, and its available memory fell below 1 GiB.
+The load submitted 44 million transfers, and only 20.9 million have a recorded settlement. `LIVENESS` and `ISOLATION` were violated, `EXACTLY-ONCE` was undecided for 13 million facts, and the other promises held.
+
+The archive's lag grew to 34 s in the first 100 s, and was 4 to 11 s from 200 s on, at a lower rate. No gateway used more than 6.8 GiB. Only the lowest free memory was recorded, so
+we do not know whether memory also caused that early lag, or a wait of 95 s that began at 45 s. The run was not repeated.
+
+On separate machines the ten minutes held at a025ee2c, which has this change: all 59,994,613 transfers settled, with a p99 of 821 ms. That is also one run.
+
 ## What the tests and the review found
 
 - The first version built four segments in each retry of a failing upload, and in each step of a gateway that lacked the receipts of the first. A step now has several segments only after a successful one.
