@@ -12,7 +12,7 @@ Each figure is one run, and the SDK is the client unless the row says otherwise.
 | A returning wallet costs gateways a fifth of version 4's CPU time | `returning-phones.toml`, quiet, 62ea2672 alternating with fc9d777, which needs three gateways | 145, 132, 132 µs against 1,055, 1,021, 1,076: 13% | Met |
 | State a browser's and a first contact's | [19528d2f](datagram-admission.md#cost), not repeated since | 1,203 to 1,239 µs, quiet; 1,114 µs, shared | |
 | Its p50 at a round trip of 80 ms is 200 ms | The first row's runs | 113, 111, 110 ms against 313, 310, 314 | Met |
-| 100,000 phones verify within 5 s of a stall and an epoch change | [`stall-epoch.toml`](#100000-phones), quiet, c15db8ef | The last after 17.5, 10.4, 5.7 s, with 13%, 3% and 0% of the time stolen | **Missed** |
+| 100,000 phones verify within 5 s of a stall and an epoch change | [`stall-epoch.toml`](#100000-phones), quiet, c15db8ef | The last after 17.5, 10.4, 5.7 s, with 13%, 3% and 0% of the time stolen. Shared, 101d8d71: 18.6 s. | **Missed** |
 | They take 2 KB each | The table's charge for a transfer and two watches | 2.9 KiB | **Missed** |
 | At ten times the capacity, 90% of it settles | `phones-overload.toml` in seconds 2 to 7, quiet, 62ea2672, two networks at a time. A tenth of a core is rated at 400 datagrams, 2,500 transfers of 30 firms, or 50 browsers per second. | Datagrams 510, 458, 510 | Met |
 | | | Firms 2,521, 3,263, 4,949 | Met |
@@ -43,7 +43,12 @@ Three runs of `stall-epoch.toml` at c15db8ef on the quiet machine, whose host wi
 | 0% | 307 | 4.9 | 5.6 | 5.7 | Undecided | All | 963 |
 
 The four phones without a result were still reading the fee when the run ended. One had started 0.6 s after the stall, and 21 s before that end. They were not traced.
-The delay grows far faster than the stolen share, which is a mean over the run and all cores. We did not measure why.
+
+**Stolen time is not the only cause.** One unpinned run of 101d8d71 on the shared machine, with 1% stolen, had a p50 of 12.9 s and its last result after 18.6 s, and violated `LIVENESS`.
+Nine phones had no result: six were reading the fee, and three had been refused as `OVERLOADED`. So the gateways have no headroom at this size. Why the delay triples was not measured.
+
+A quarter as many no longer show the fault. `stall-phones.toml` with three gateways and epochs of 30 s held every promise in three runs of 101d8d71 on the shared machine's 16 cores, with the last result after 1.8, 2.0 and 2.2 s.
+That was the only case of `TestLongKnownIssuePhonesAfterStall`, which now runs `stall-epoch.toml` too.
 
 ## The unchanged scenarios
 

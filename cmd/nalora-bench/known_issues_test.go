@@ -19,10 +19,17 @@ func expectViolation(t *testing.T, result *report.Report, promise string) {
 	assert.True(knownissue.ExpectFailure(t), verdict.Held && verdict.Undecided == 0, "%s: %+v", promise, verdict)
 }
 
+// The first scenario has 25,000 waiting clients, and is expected to hold. The second has 100,000.
 func TestLongKnownIssuePhonesAfterStall(t *testing.T) {
 	result := runScenarioFile(t, "stall-phones", "--set", "network.gateways_per_shard=3", "--set", `network.epoch_duration="30s"`)
 	require.Zero(t, result.Results["unknown"])
 	expectViolation(t, result, "LIVENESS")
+
+	result = runScenarioFile(t, "stall-epoch")
+	require.Len(t, result.Stalls, 1)
+	require.Contains(t, result.Stalls[0].Waiting, "returning_phone")
+	assert.Zero(knownissue.ExpectFailure(t), result.Results["unknown"])
+	assert.LessOrEqual(knownissue.ExpectFailure(t), result.Stalls[0].Waiting["returning_phone"].Max, report.Number(5000))
 }
 
 func TestLongKnownIssuePhoneOverload(t *testing.T) {
