@@ -18,11 +18,15 @@ export const phoneViewport = { width: 390, height: 844 };
  */
 export async function runInBrowser(runTest, options = {}) {
   const executablePath = process.env["CHROMIUM"] ?? execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim();
-  const browser = await chromium.launch({ executablePath, args: ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"] });
+  const args = ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"];
+  // Playwright's signal handlers only close the browser, so that a terminated script would report the same error as a crashed browser.
+  const browser = await chromium.launch({ executablePath, args, handleSIGTERM: false, handleSIGHUP: false });
   try {
     const context = await browser.newContext({ viewport: phoneViewport, locale: "en-US", serviceWorkers: "block", ...options });
     const exception = new Promise((_, reject) => context.on("weberror", (failure) => reject(failure.error())));
-    await Promise.race([runTest(await context.newPage()), exception]);
+    const page = await context.newPage();
+    assert.ok(await page.evaluate(() => navigator.onLine), "navigator.onLine is false: Chromium needs a network interface other than loopback");
+    await Promise.race([runTest(page), exception]);
   } finally {
     await browser.close();
   }
