@@ -212,7 +212,7 @@ class Network:
 
     async def wait_until_responding(self, node: Node, path: str) -> None:
         deadline = time.monotonic() + RECOVERY_TIMEOUT_S
-        while await node.admin.get_body(path) is None:
+        while await node.admin.get_body(path, timeout=deadline - time.monotonic()) is None:
             if node.process and node.process.poll() is not None:
                 raise NodeExitError(f"{node.name} exited with {node.process.returncode}")
             if time.monotonic() > deadline:

@@ -23,7 +23,8 @@ async def run_staking_load(network: Network) -> None:
             "--network", "nodes/network.toml", "--state", f"state/staking-{host}", "--timeout", "60s",
             cwd=network.directory, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         try:
-            output = (await asyncio.wait_for(process.communicate(), timeout))[0].decode()
+            async with asyncio.timeout(timeout):  # wait_for of Python 3.11 can lose a cancellation, and the load would not end.
+                output = (await process.communicate())[0].decode()
             network.recorder.add_event("staking", address=owner.address.hex(), verb=verb, amount=amount, key=key,
                                        start=start, exit_code=process.returncode, output=output)
         except TimeoutError:
