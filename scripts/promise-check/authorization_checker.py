@@ -24,6 +24,7 @@ class Signing(NamedTuple):
     is_final: bool
     is_proved: bool  # A gateway has proved that this transaction executed.
     can_execute: bool
+    preimage: str = ""  # In hexadecimal.
 
 
 def list_legs(request: Json) -> list[list[str | int]]:
@@ -59,7 +60,8 @@ class AuthorizationChecker:
         for transfer, event in checker.transfers.values():
             if transfer.content.kind == CAPTURE_KIND:
                 self.captures[bytes.fromhex(event["authorization"])][event["number"]].append(
-                    Signing(event["legs"], event["is_final"], transfer.id in executed, transfer.id not in checker.not_executed))
+                    Signing(event["legs"], event["is_final"], transfer.id in executed, transfer.id not in checker.not_executed,
+                            event["preimage"]))
         for request, response in sdk.list_calls("capture"):
             self.captures[b64decode(request["authorization"])][request["number"]].append(Signing(
                 list_legs(request), request["is_final"], False, response.get("capture_status") not in ("not_executed", "conflict")))
@@ -91,6 +93,23 @@ class AuthorizationChecker:
         self.checker.counts["captures"] += bool(legs)
         return legs
 
+    def check_restrictions(self, authorization_id: bytes, terms: Json, references: set[bytes]) -> None:
+        """A capture pays only the payees, and only with the preimage of the hash lock, which one of the payer's references shows."""
+        hash_lock, payees = terms.get("hash_lock"), terms.get("payees")
+        for signing in (signing for signings in self.captures[authorization_id].values() for signing in signings if signing.legs):
+            is_locked = bool(hash_lock) and compute_hash(bytes.fromhex(signing.preimage)).hex() != hash_lock
+            has_other_payee = bool(payees) and any(recipient not in payees for recipient, _ in signing.legs)
+            self.expect(not (signing.is_proved and is_locked), authorization_id, "was captured without the preimage")
+            self.checker.counts["signed captures without the preimage"] += is_locked
+            self.checker.counts["signed captures to another payee"] += has_other_payee
+            self.checker.counts["captures under a hash lock"] += signing.is_proved and bool(hash_lock)
+        for legs in self.paid_legs[authorization_id]:
+            self.expect(not payees or all(leg.counterparty.hex() in payees for leg in legs), authorization_id, "paid another payee")
+            self.expect(not (legs and hash_lock) or any(
+                compute_hash(bytes.fromhex(signing.preimage)).hex() == hash_lock and signing.preimage.encode() in references
+                for signings in self.captures[authorization_id].values() for signing in signings),
+                authorization_id, "paid without disclosing the preimage to the payer")
+
     def check_authorization(self, opening: Receipt) -> None:
         authorization_id, terms = encode_authorization_id(opening), self.get_terms(opening)
         entries = self.checker.statements[opening.account]
@@ -98,6 +117,7 @@ class AuthorizationChecker:
         closings = [entry for entry in releases if entry.operation == RELEASE_KIND]
         captures = [self.take_legs(authorization_id, number) for number in range(1, max(self.captures[authorization_id], default=0) + 1)]
         self.paid_legs[authorization_id] = captures
+        self.check_restrictions(authorization_id, terms, {entry.reference for entry in releases})
         self.expect(all(earlier or not later for earlier, later in zip(captures, captures[1:])), authorization_id, "skipped a number")
         sums = Counter[int]()
         for leg in (leg for legs in captures for leg in legs):

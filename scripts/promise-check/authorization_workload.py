@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 
-from formats import (AUTHORIZE_KIND, CAPTURE_KIND, DEBIT, RELEASE_KIND, Content, Receipt, Wallet, compute_slot_address,
+from formats import (AUTHORIZE_KIND, CAPTURE_KIND, DEBIT, RELEASE_KIND, Content, Receipt, Wallet, compute_hash, compute_slot_address,
                      encode_authorization_id, encode_bytes, encode_list, encode_varint)
 from gateway import encode_base64
 from network import FEE, SHARDS, Network, get_time_us
@@ -26,33 +26,44 @@ class AuthorizationWorkload:
         self.workload.add_event("transfer", purpose="authorization", transaction=encode_base64(transaction), **fields)
         return await self.workload.enqueue_query("Submit", signer.shard, transaction, encode_base64(transaction))
 
-    async def send_capture(self, merchant: Wallet, authorization_id: bytes, number: int, leg_count: int, delay: float) -> None:
-        """Send two signings of one capture. Each gets a result, at the latest when the expiry voids its nonce."""
+    async def send_capture(self, merchant: Wallet, authorization_id: bytes, number: int, leg_count: int, delay: float,
+                           preimage: bytes, payees: list[bytes]) -> None:
+        """Send two signings of one capture. Each gets a result, at the latest when the expiry voids its nonce.
+
+        Some captures lack the preimage of the hash lock, or pay an address that is not among the payees.
+        """
         random = self.workload.random
-        legs = [(self.workload.choose_wallet().address, FEE + random.randint(1, 80 // leg_count)) for _ in range(leg_count)]
+        legs = [(random.choice(payees) if payees and random.random() < 0.8 else self.workload.choose_wallet().address,
+                 FEE + random.randint(1, 80 // leg_count)) for _ in range(leg_count)]
         is_final = not legs or random.random() < 0.3
+        preimage = random.choice([preimage, preimage, b"", random.randbytes(32)]) if preimage and legs else b""
         payload = (authorization_id + encode_list([address + encode_varint(amount) + encode_bytes(b"") for address, amount in legs])
-                   + bytes([is_final, 0]))
+                   + bytes([is_final, bool(preimage)]) + preimage)
         nonce = int.from_bytes(authorization_id[6:10]) * NONCES_PER_GENERATION + number
         await asyncio.sleep(delay)
         await asyncio.gather(*(self.submit_content(
             merchant, Content(CAPTURE_KIND, merchant.address, 0, payload), nonce, authorization=authorization_id.hex(), number=number,
-            legs=[(address.hex(), amount) for address, amount in legs], is_final=is_final) for _ in range(2)))
+            legs=[(address.hex(), amount) for address, amount in legs], is_final=is_final, preimage=preimage.hex())
+            for _ in range(2)))
 
     async def run_authorization(self, payer: Wallet) -> None:
         random, merchant = self.workload.random, self.network.create_wallet(payer.shard)
         is_hold, lifetime = random.random() < 0.6, random.uniform(0.5, 3)
         expires_at, period = get_time_us() + int(lifetime * 1e6), 0 if is_hold else PERIOD_SECONDS
+        preimage = random.randbytes(32) if is_hold and random.random() < 0.4 else b""
+        hash_lock = preimage and compute_hash(preimage)
+        payees = sorted({self.workload.choose_wallet().address for _ in range(random.choice([0, 0, 3]))})
         terms = (encode_bytes(b"") + merchant.key + encode_varint(AMOUNT) + bytes([is_hold]) + bytes(8) + expires_at.to_bytes(8) + encode_varint(period)
-                 + bytes(3))
+                 + bytes([0, bool(hash_lock)]) + hash_lock + encode_list(payees))
         receipt = await self.submit_content(payer, Content(AUTHORIZE_KIND, payer.address, AMOUNT * is_hold, terms), next(payer.nonces),
-                                            terms={"amount": AMOUNT, "is_hold": is_hold, "expires_at": expires_at, "period": period})
+                                            terms={"amount": AMOUNT, "is_hold": is_hold, "expires_at": expires_at, "period": period,
+                                                   "hash_lock": hash_lock.hex(), "payees": [payee.hex() for payee in payees]})
         if receipt is None or receipt.kind != DEBIT:
             return
         authorization_id = encode_authorization_id(receipt)
         merchant.address = compute_slot_address(authorization_id)
         remaining = max(0, expires_at - get_time_us()) / 1e6
-        races = [self.send_capture(merchant, authorization_id, number, random.choice([1, 1, 2, 8, 0]), delay)
+        races = [self.send_capture(merchant, authorization_id, number, random.choice([1, 1, 2, 8, 0]), delay, preimage, payees)
                  for number, delay in ((1, 0), (1, 0), (2, random.uniform(0, remaining)), (random.randint(2, 3), remaining - 0.06))]
 
         async def send_release() -> None:

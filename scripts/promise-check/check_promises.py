@@ -24,6 +24,7 @@ from deployment import Deployment, add_arguments
 from key_workload import KeyWorkload
 from network import RECOVERY_TIMEOUT_S, RUN_ERRORS, SHARDS, Recorder
 from merchant_workload import MerchantWorkload
+from proxy_workload import ProxyWorkload
 from scenarios import DEFAULT_SCENARIOS, SCENARIOS, Injector, audit_nodes
 from sdk_workload import SdkWorkload
 from single_workload import SingleWorkload
@@ -38,7 +39,7 @@ def select_scenarios(patterns: list[str]) -> list[str]:
 
 
 async def run_load(network: Deployment, workload: Workload, controls: tuple[ControlWorkload, AuthorizationWorkload],
-                   sdk: SdkWorkload | None, names: list[str]) -> None:
+                   sdk: SdkWorkload | None, proxy: ProxyWorkload | None, names: list[str]) -> None:
     """Send load during the named scenarios, wait for its results, and stop every client."""
     options = network.options
     workload.start_background()
@@ -52,10 +53,13 @@ async def run_load(network: Deployment, workload: Workload, controls: tuple[Cont
     if sdk:
         await sdk.start_driver(workload)
         loads.append(asyncio.create_task(workload.generate_load(sdk.get_rates() + MerchantWorkload(sdk).get_rates(), options.sdk_load)))
+    if proxy:
+        proxy.start_proxies(workload)
+        loads.append(asyncio.create_task(workload.generate_load(proxy.get_rates(), min(1, 20 * options.load))))
     if options.upgrade_program:
         loads.append(asyncio.create_task(workload.generate_load([(4, lambda: send_pledge(workload, sdk.firms if sdk else []))], 1)))
     await asyncio.sleep(2)
-    injectors = [Injector(network, workload, shard, options.seed, options.boundary_share) for shard in SHARDS]
+    injectors = [Injector(network, workload, shard, options.seed, options.boundary_share, sdk) for shard in SHARDS]
     await asyncio.gather(*(injector.run_scenarios(
         [name for name in names if SCENARIOS[name][0] == injector.shard], options.duration,
         Upgrade(injector, controls[0]).list_stages() if options.upgrade_program else ()) for injector in injectors))
@@ -64,6 +68,8 @@ async def run_load(network: Deployment, workload: Workload, controls: tuple[Cont
     if workload.operations:
         await asyncio.wait(workload.operations, timeout=2 if network.has_failed else RECOVERY_TIMEOUT_S)
     network.recorder.add_event("load_end")
+    if proxy:
+        await proxy.finish_run()
     if sdk:
         await sdk.finish_run()
         await sdk.kill_driver()
@@ -77,6 +83,7 @@ async def record_run(arguments: argparse.Namespace, names: list[str], directory:
     network = Deployment(arguments, directory, recorder)
     controls = ControlWorkload(network), AuthorizationWorkload(network)
     sdk = SdkWorkload(network, arguments.sdk_driver) if arguments.sdk_driver else None
+    proxy = ProxyWorkload(network) if arguments.proxy else None
     workload = Workload(network, arguments.seed + 2**32)
     try:
         await network.create_genesis()
@@ -84,7 +91,7 @@ async def record_run(arguments: argparse.Namespace, names: list[str], directory:
             await network.create_netfilter_table()
         await network.start_nodes(network.nodes)
         await asyncio.gather(*map(network.wait_until_ready, SHARDS))
-        await run_load(network, workload, controls, sdk, names)
+        await run_load(network, workload, controls, sdk, proxy, names)
         try:
             await workload.read_final_state()
         finally:  # The proofs of an incomplete record need the stake documents too.
@@ -111,6 +118,7 @@ def main() -> int:
     parser.add_argument("binary_directory", type=Path, help="the directory that holds the nalora binary")
     parser.add_argument("--seed", type=int, default=1, help="selects keys, load and faults; not process timing")
     parser.add_argument("--duration", type=float, default=70, help="seconds during which scenarios start")
+    parser.add_argument("--every-scenario", action="store_true", help="continue after --duration until each scenario has run")
     parser.add_argument("--epoch-duration", type=float, default=2, help="seconds")
     parser.add_argument("--recent-keys", type=int, default=256,
                         help="the payment keys that a shard remembers; 0 selects the ledger's default")
@@ -123,6 +131,7 @@ def main() -> int:
     parser.add_argument("--load", type=float, default=0.3, help="scales the requests to the gateway API")
     parser.add_argument("--sdk-driver", type=Path, help="the program built from sdkdriver/; adds the SDK's load")
     parser.add_argument("--sdk-load", type=float, default=1, help="scales the calls of the SDK")
+    parser.add_argument("--proxy", action="store_true", help="also pay through `nalora proxy`, and receive its webhooks")
     parser.add_argument("--upgrade-program", type=Path, help="nalora with the build tag version6; each shard upgrades to it")
     parser.add_argument("--netfilter", action="store_true", help="drop packets with nft; needs root and `unshare -n`")
     parser.add_argument("--wallet-forgeries", action="store_true", help="also run wallet_check.py")

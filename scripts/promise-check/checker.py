@@ -12,6 +12,7 @@ from pathlib import Path
 
 from authorization_checker import AuthorizationChecker, count_records, is_rejected_by_terms, list_openings
 from checkout_checker import CheckoutChecker
+from daily_limit_checker import check_daily_limits, is_rejected_by_daily_limit
 from datagram_checker import check_datagrams
 from formats import CAPTURE_NONCE_BASE, PLEDGE_KIND, SENDER_RECEIPT_KINDS, get_balance_change
 from formats import (CANCEL_KIND, CANCELLED, CREDIT, DEBIT, FEES, FORFEIT, IMPORT_KIND, IMPORTED, KEYED_NONCE_BASE,
@@ -22,6 +23,7 @@ from formats import (CANCEL_KIND, CANCELLED, CREDIT, DEBIT, FEES, FORFEIT, IMPOR
                      verify_receipts, verify_stall_proof)
 from formats import FROZEN, ISSUED, ORDER_KIND, ORDER_NONCE_BASE, RESOLUTION_KIND, UNFROZEN, hash_payment_key, parse_address
 from gateway import Json
+from proxy_checker import check_proxies
 from sdk_authorization_checker import SdkAuthorizationChecker
 from sdk_checker import SdkChecker
 from upgrade_checker import UpgradeChecker
@@ -299,7 +301,8 @@ class Checker:
             for entry, balance in zip(entries, balances[address]):
                 totals[RELEASE] -= entry.amount * (entry.kind == ISSUED)
                 if entry.kind == REJECTED and entry.operation not in (RESOLUTION_KIND, ORDER_KIND, PLEDGE_KIND) and not (
-                        entry.reason == INSUFFICIENT_FUNDS and balance < entry.amount + entry.fee or is_rejected_by_terms(entry)):
+                        entry.reason == INSUFFICIENT_FUNDS and balance < entry.amount + entry.fee or is_rejected_by_terms(entry)
+                        or is_rejected_by_daily_limit(entry)):
                     self.violations["LEDGER"].append(f"{entry.transaction_id.hex()} was rejected at balance {balance}")
                 if entry.kind == RELEASE or entry.kind == DEBIT and entry.operation:
                     totals[RELEASE] += entry.amount if entry.kind == DEBIT else -entry.amount
@@ -686,6 +689,7 @@ class Checker:
             self.check_transfers()
             self.check_payment_keys()
             self.check_controls()
+            check_daily_limits(self)
             sdk = SdkChecker(self)
             authorizations = AuthorizationChecker(self, sdk)
             authorizations.check_record()
@@ -696,6 +700,7 @@ class Checker:
             SdkAuthorizationChecker(sdk, authorizations).check_record()
             CheckoutChecker(sdk).check_record()
             check_datagrams(sdk)
+            check_proxies(self)
             UpgradeChecker(self).check_record()
         else:
             self.violations["TIMEOUT"].append("the final state was not read, so the ledger checks did not run")

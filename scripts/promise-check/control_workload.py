@@ -1,4 +1,4 @@
-"""Sends issues, freezes and orders, each through several submitters at once. checker.py checks the statements."""
+"""Sends issues, freezes and orders, each through several submitters at once, and payments under a daily limit. checker.py checks the statements."""
 
 from __future__ import annotations
 
@@ -14,6 +14,7 @@ from network import FEE, SHARDS, Network, get_time_us
 from workload import Workload
 
 FIRST_RESOLUTION_NONCE = 1000  # The scenarios use lower ones.
+DAILY_LIMIT_STEP = 300
 ACTION_CYCLE = ["issue", "freeze", "issue", "repeat_issue", "unfreeze"]
 
 
@@ -25,7 +26,8 @@ class ControlWorkload:
         self.firms = [network.create_wallet(shard) for shard in SHARDS]
         self.frozen_wallets = [network.create_wallet(shard) for shard in SHARDS]
         self.officers = [network.create_wallet(0) for _ in range(3)]
-        network.extra_wallets += self.firms + self.frozen_wallets
+        self.limited_firms = [network.create_wallet(shard) for shard in SHARDS]
+        network.extra_wallets += self.firms + self.frozen_wallets + self.limited_firms
 
     def load_union_key(self) -> Wallet:
         return Wallet(0, bytes.fromhex(json.loads((self.network.directory / "union.key").read_text())["seed"]))
@@ -48,9 +50,10 @@ class ControlWorkload:
         self.workload.add_event("action_result", success_count=sum(r.kind == DEBIT for r in receipts if r),
                                 expected_count=int(reference_nonce == nonce), **fields)
 
-    async def send_from_frozen(self, wallet: Wallet) -> None:
-        transaction = wallet.sign_transfer(self.network.id, self.workload.choose_wallet().address, 2,
-                                           next(wallet.nonces), get_time_us() + 3600 * 10**6, b"frozen")
+    async def send_untimed_transfer(self, wallet: Wallet, amount: int) -> None:
+        """Gateways may refuse the transfer without a final result, because of a freeze or a daily limit."""
+        transaction = wallet.sign_transfer(self.network.id, self.workload.choose_wallet().address, amount,
+                                           next(wallet.nonces), get_time_us() + 3600 * 10**6, b"control")
         self.workload.add_event("transfer", purpose="control_untimed", transaction=encode_base64(transaction))
         await asyncio.wait([result := self.workload.enqueue_query("Submit", wallet.shard, transaction,
                                                                   encode_base64(transaction))], timeout=3)
@@ -60,7 +63,7 @@ class ControlWorkload:
         union, wallet = self.load_union_key(), self.frozen_wallets[shard]
         for nonce, kind in enumerate(itertools.cycle(ACTION_CYCLE), FIRST_RESOLUTION_NONCE):
             is_repeat = kind == "repeat_issue"
-            self.workload.start_task(self.workload.operations, self.send_from_frozen(wallet))
+            self.workload.start_task(self.workload.operations, self.send_untimed_transfer(wallet, 2))
             await self.run_to_completion(self.send_action(wallet, nonce, "issue" if is_repeat else kind, union, nonce - is_repeat))
             await asyncio.sleep(0.4)
 
@@ -83,6 +86,21 @@ class ControlWorkload:
                 random.sample(self.officers, count)) for count in (1, 2, 2))))
             await asyncio.sleep(0.6)
 
+    async def run_limited_payments(self, shard: int) -> None:
+        """Make a firm's key an operating key, and race its payments. Raise the limit every few seconds, which keeps the day's count."""
+        firm, random = self.limited_firms[shard], self.workload.random
+        for nonce in itertools.count(1):
+            settings = (encode_varint(2) + encode_list(sorted(officer.key for officer in self.officers)) + b"\1" + firm.key
+                        + encode_varint(nonce * DAILY_LIMIT_STEP))
+            self.workload.add_event("daily_limit", account=firm.address.hex(), nonce=nonce, limit=nonce * DAILY_LIMIT_STEP)
+            await self.run_to_completion(self.send_order(firm, nonce, Content(QUORUM_KIND, firm.address, 0, settings),
+                                                         [firm] if nonce == 1 else random.sample(self.officers, 2)))
+            for _ in range(4):
+                for _ in range(3):
+                    self.workload.start_task(self.workload.operations,
+                                             self.send_untimed_transfer(firm, random.randint(1, DAILY_LIMIT_STEP // 3)))
+                await asyncio.sleep(0.7)
+
     async def run_to_completion(self, awaitable: Awaitable[object]) -> None:
         """Await it as an operation of the workload, which outlasts the end of the load."""
         async def await_operation() -> None:
@@ -97,4 +115,5 @@ class ControlWorkload:
 
     def start_tasks(self, workload: Workload) -> list[asyncio.Task[None]]:
         self.workload = workload
-        return [asyncio.create_task(run(shard)) for shard in SHARDS for run in (self.run_resolutions, self.run_orders)]
+        return [asyncio.create_task(run(shard)) for shard in SHARDS
+                for run in (self.run_resolutions, self.run_orders, self.run_limited_payments)]

@@ -11,7 +11,7 @@
 #   xz -9e <output/sample/record.jsonl >scripts/promise-check/testdata/record.jsonl.xz
 #   python3 scripts/promise-check/check_promises.py bin --sdk-driver bin/sdkdriver --duration 0 \
 #       --epoch-duration 3 --load 0.01 \
-#       --sdk-load 0.25 --tls --upgrade-program bin/nalora-version6 --only 'idle@*' \
+#       --sdk-load 0.25 --tls --proxy --upgrade-program bin/nalora-version6 --only 'idle@*' \
 #       --output-directory output/upgrade
 #   xz -9e <output/upgrade/record.jsonl >scripts/promise-check/testdata/upgrade-record.jsonl.xz
 
@@ -152,8 +152,12 @@ def generate_alterations(record: list[Json], baseline: Checker) -> Iterator[Alte
         {**event, "legs": [[address, amount + 1] for address, amount in event["legs"]]} if "legs" in event else event for event in record]
     for name, expected, change in (("capture after the expiry", "after its expiry or closing", {"expires_at": 0}),
                                    ("captures exceed the amount", "per period", {"amount": 1}),
+                                   ("capture ignores the hash lock", "without the preimage", {"hash_lock": "00" * 32}),
+                                   ("capture pays a stranger", "another payee", {"payees": ["00" * 22]}),
                                    ("mandate cannot be revoked", "rejected without cause", {"is_hold": False})):
         yield name, expected, [{**event, "terms": {**event["terms"], **change}} if "terms" in event else event for event in record]
+    for name, expected, limit in (("daily limit is exceeded", "above its daily limit", 1), ("false daily_limit", "within its daily limit", 10**9)):
+        yield name, expected, [{**event, "limit": limit} if event["type"] == "daily_limit" else event for event in record]
     yield from generate_sdk_alterations(record, baseline)
     first_plain = next(event for event in events["transfer"] if event["purpose"] == "plain")
     yield "lost transfer", "never had a proved", [*record, flip_bit(first_plain, -1, "transaction")]

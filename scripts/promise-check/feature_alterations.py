@@ -1,4 +1,4 @@
-"""The alterations of a record with --tls and --upgrade-program: at least one for each check of the SDK's newer calls and of upgrades."""
+"""The alterations of a record with --tls, --proxy and --upgrade-program, for the checks of the SDK's newer calls, the proxy and upgrades."""
 
 from __future__ import annotations
 
@@ -157,7 +157,23 @@ def generate_upgrade_alterations(editor: RecordEditor) -> Iterator[Alteration]:
     yield "old release exits before the activation", "not for an active version", replace_event(record, old_exit, time=0)
 
 
+def generate_proxy_alterations(editor: RecordEditor) -> Iterator[Alteration]:
+    record, events = editor.record, editor.baseline.events
+    settled = next(event for event in events["proxy_response"] if event["body"].get("status") == "settled")
+    yield "proxy reports a paid key as rejected", "another result", replace_event(
+        record, settled, body={**settled["body"], "status": "rejected"})
+    yield "proxy reports a final result with 202", "no documented response", replace_event(record, settled, http_status=202)
+    yield "proxy pays without a request", "nobody requested", [event for event in record if event.get("key") != settled["key"]]
+    webhooks = [event for event in events["webhook"] if event["proxy"] == 0]
+    yield "webhook is skipped", "skips an unacknowledged", [event for event in record if event.get("id") != webhooks[0]["id"]]
+    yield "last webhook is lost", "proxy 0 posted", [event for event in record if event.get("id") != webhooks[-1]["id"]]
+    yield "webhook is altered", "differs from the statement", replace_event(
+        record, webhooks[0], body=webhooks[0]["body"].replace('"amount":"', '"amount":"1'))
+    yield "webhook is unsigned", "no valid signature", replace_event(record, webhooks[0], signature="")
+    yield "webhook changes its ID", "a second ID", [*record, {**webhooks[0], "id": "other"}]
+
+
 def generate_feature_alterations(record: list[Json], baseline: Checker) -> Iterator[Alteration]:
     for generate in (generate_authorization_alterations, generate_checkout_alterations, generate_datagram_alterations,
-                     generate_upgrade_alterations):
+                     generate_proxy_alterations, generate_upgrade_alterations):
         yield from generate(RecordEditor(record, baseline))

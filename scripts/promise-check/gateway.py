@@ -26,7 +26,7 @@ class Endpoint:
 
     async def send_request(self, method: str, path: str, body: bytes = b"", content_type: str = "application/json",
                            timeout: float | None = 3, on_data: Callable[[bytes], None] | None = None,
-                           ) -> tuple[int, bytes]:
+                           headers: dict[str, str] | None = None) -> tuple[int, bytes]:
         """Return the status and the body. With on_data, a 200 body is passed to it in chunks instead."""
         async with asyncio.timeout(timeout):
             while self.idle_connections and (self.idle_connections[-1][0].at_eof()
@@ -35,8 +35,9 @@ class Endpoint:
             reader, writer = (self.idle_connections.pop() if self.idle_connections
                               else await asyncio.open_connection(self.host, self.port, ssl=self.tls_context))
             try:
+                extra_lines = "".join(f"{name}: {value}\r\n" for name, value in (headers or {}).items())
                 writer.write(f"{method} {path} HTTP/1.1\r\nHost: {self.host}\r\nContent-Type: {content_type}\r\n"
-                             f"Content-Length: {len(body)}\r\n\r\n".encode() + body)
+                             f"{extra_lines}Content-Length: {len(body)}\r\n\r\n".encode() + body)
                 status_line, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().lower().strip().split("\r\n")
                 status, headers = int(status_line.split()[1]), dict(line.split(": ", 1) for line in lines)
                 chunks: list[bytes] = []

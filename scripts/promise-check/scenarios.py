@@ -17,6 +17,7 @@ from deployment import Deployment
 from formats import format_address
 from gateway import Json
 from network import RUN_ERRORS, SHARDS, STAKES, Network, Node, get_time_us
+from sdk_workload import SdkWorkload
 from workload import Workload, get_api, retry_until_success
 
 HOLD_S = 4  # Above the 3 s bound, so that a fault that stops certification is a violation.
@@ -36,8 +37,9 @@ def get_conditions(status: Json) -> dict[str, str]:
 class Injector:
     """Injects the faults of one shard."""
 
-    def __init__(self, network: Deployment, workload: Workload, shard: int, seed: int, boundary_share: float) -> None:
-        self.network, self.workload, self.shard = network, workload, shard
+    def __init__(self, network: Deployment, workload: Workload, shard: int, seed: int, boundary_share: float,
+                 sdk: SdkWorkload | None = None) -> None:
+        self.network, self.workload, self.shard, self.sdk = network, workload, shard, sdk
         self.validators, self.gateways = network.validators[shard], network.gateways[shard]
         self.random, self.boundary_share = random.Random(f"{seed}/{shard}"), boundary_share
         self.is_ceremony_interrupted = False
@@ -653,14 +655,15 @@ class Injector:
         pending_stages = [(deadline - duration * (1 - index / max(1, len(stages) - 1)), stage) for index, stage in enumerate(stages)]
         for node in self.validators if self.shard == 1 else []:
             await self.network.create_backup(node, "initial")
-        name = ""
-        while (pending_stages or names and time.monotonic() < deadline) and not self.network.has_failed:
+        name, unstarted = "", set(names if self.network.options.every_scenario else ())
+        while (pending_stages or unstarted or names and time.monotonic() < deadline) and not self.network.has_failed:
             now = time.monotonic()
-            if pending_stages and (not names or now >= deadline or name != "upgrade" and now >= pending_stages[0][0]):
+            if pending_stages and (not names or now >= deadline and not unstarted or name != "upgrade" and now >= pending_stages[0][0]):
                 name, run_scenario = "upgrade", pending_stages.pop(0)[1]
             else:
                 queue = queue or self.random.sample(names, len(names))
                 run_scenario = partial(SCENARIOS[name := queue.pop()][1], self)
+                unstarted.discard(name)
             offset = self.random.uniform(-0.1, 0.1)
             await (self.sleep_until_boundary(offset) if self.random.random() < self.boundary_share
                    else asyncio.sleep(0.2))

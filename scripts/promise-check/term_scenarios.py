@@ -11,6 +11,7 @@ from network import SHARDS, Node
 from scenarios import HOLD_S, SCENARIOS, Injector
 
 DROP_BOTH = {"drop_inbound": True, "drop_outbound": True}
+WAKING_WALLET_COUNT = 200
 
 
 async def find_leader(injector: Injector) -> Node:
@@ -122,6 +123,15 @@ async def blackhole_nodes(injector: Injector, nodes: list[Node], seconds: float,
     await asyncio.sleep(2 * HOLD_S)
 
 
+async def wake_wallets(injector: Injector) -> None:
+    """Start new clients at once. Each verifies the whole chain of stake documents, and then a balance."""
+    if sdk := injector.sdk:
+        phones = [wallet for wallet in sdk.phones if wallet.shard == injector.shard]
+        await asyncio.gather(*(sdk.call_sdk("balance", injector.random.choice(phones), is_strict=index % 2 == 0)
+                               for index in range(WAKING_WALLET_COUNT)))
+    await asyncio.sleep(HOLD_S)
+
+
 GENERIC_SCENARIOS: dict[str, Callable[[Injector], Awaitable[None]]] = {
     "idle": lambda i: asyncio.sleep(HOLD_S),
     "pause_leader": lambda i: stop_leader(i, SIGSTOP, HOLD_S),
@@ -147,6 +157,7 @@ GENERIC_SCENARIOS: dict[str, Callable[[Injector], Awaitable[None]]] = {
     "old_gateway": restore_old_gateway,
     "kill_gateways": lambda i: restart_gateways(i, 64, SIGKILL),
     "terminate_gateways": lambda i: restart_gateways(i, 64, SIGTERM),
+    "wake_wallets": wake_wallets,
     "kill_shard": lambda i: i.interrupt_shard(SIGKILL),
     "pause_shard": lambda i: i.interrupt_shard(SIGSTOP),
     "short_stall": lambda i: stall_shard(i, 7, i.random.choice([SIGKILL, SIGSTOP])),
