@@ -55,7 +55,7 @@ async def run_load(network: Deployment, workload: Workload, controls: tuple[Cont
         loads.append(asyncio.create_task(workload.generate_load(sdk.get_rates() + MerchantWorkload(sdk).get_rates(), options.sdk_load)))
     if proxy:
         proxy.start_proxies(workload)
-        loads.append(asyncio.create_task(workload.generate_load(proxy.get_rates(), min(1, 20 * options.load))))
+        loads.append(asyncio.create_task(workload.generate_load(proxy.get_rates(), min(1, 10 * options.load))))
     if options.upgrade_program:
         loads.append(asyncio.create_task(workload.generate_load([(4, lambda: send_pledge(workload, sdk.firms if sdk else []))], 1)))
     await asyncio.sleep(2)

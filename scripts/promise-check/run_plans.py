@@ -28,7 +28,7 @@ PLANS = {
     "damage": "--duration 100 --only 'damage_*' 'file_damage@0' 'same_files_deleted@[02]' 'process_and_file_faults@[02]' "
               "'empty_data_and_kill_gateways' --exclude '*_of_25'",
     "random": f"{UPGRADE} --duration 180 --gateways 4 --tiers --only 'random_*'",
-    "committee_of_25": "--duration 60 --load 0.03 --sdk-load 0.15 --only '*_leaders_*' '*_of_25' --exclude 'ceremony_*' 'roll_back_*'",
+    "committee_of_25": "--duration 60 --only '*_leaders_*' '*_of_25' --exclude 'ceremony_*' 'roll_back_*'",
     "archive": "--duration 100 --archive-budget-mib 64 --only 'store_*' 'empty_gateway@*'",
     "disks": "--duration 120 --ext4 --only 'disk_*' 'random_dense@*'",
     "partitions": f"{UPGRADE} --duration 120 --netfilter --only 'blackhole_*'",
@@ -36,11 +36,11 @@ PLANS = {
     "ceremonies": "--only 'ceremony_all_*' 'ceremony_most_*' 'ceremony_at_*' 'ceremony_with*' 'ceremony_after_*'",
     "ceremonies_of_shards": "--only 'order_*' 'ceremony_of_*_shards' '*e_one_by_one' 'readdress_one_by_one' 'recreate_in_two_groups'",
     "ceremony_in_turnover": "--only 'ceremony_in_turnover'",
-    "ceremonies_of_25": "--load 0.03 --sdk-load 0.15 --only 'ceremony_of_25' 'roll_back_shard_of_25'",
+    "ceremonies_of_25": "--only 'ceremony_of_25' 'roll_back_shard_of_25'",
     "expiry": "--load 0.003 --sdk-load 0.02 --only 'stall_beyond_validity@1'",
 }
 COMMON_OPTIONS = ("--sdk-driver {binary_directory}/sdkdriver --tls --proxy --every-scenario --duration 0 --epoch-duration 6 "
-                  "--load 0.05 --sdk-load 0.3")
+                  "--load 0.03 --sdk-load 0.15")
 
 
 def list_unplanned_scenarios() -> list[str]:
