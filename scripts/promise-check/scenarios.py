@@ -486,7 +486,10 @@ class Injector:
         await asyncio.sleep(HOLD_S)
 
     async def damage_only_checkpoints(self) -> None:
-        """All validators join by snapshot and backfill. With the gateways down, each then loses its checkpoint."""
+        """All validators join by snapshot and backfill. With the gateways down, each then loses its checkpoint.
+
+        Each must replay every block by itself. A restarted shard votes only once a gateway has responded.
+        """
         async def have_statuses(key: str, expected: object) -> bool:
             return all(status.get(key) == expected for status in await self.get_statuses(self.validators))
 
@@ -496,11 +499,14 @@ class Injector:
         await retry_until_success(partial(have_statuses, "is_history_stored", True))
         await asyncio.sleep(3)
         await self.network.stop_nodes(self.gateways)
+        committed_height = max(status.get("height", 0) for status in await self.get_statuses(self.validators))
         await self.damage_nodes(self.validators, [CHECKPOINT_FILES], self.validators)
         await asyncio.sleep(3 * HOLD_S)
-        self.record_expectation("STORAGE", "replays_backfilled_blocks", await have_statuses("phase", "recovered"), [
-            (s.get("height"), s.get("storage"), *get_conditions(s)) for s in await self.get_statuses(self.validators)])
+        statuses = await self.get_statuses(self.validators)
+        self.record_expectation("STORAGE", "replays_backfilled_blocks", all(s.get("height", 0) >= committed_height > 0 for s in statuses),
+                                (committed_height, [(s.get("height"), s.get("storage"), *get_conditions(s)) for s in statuses]))
         await self.network.restore_nodes(self.gateways)
+        await retry_until_success(partial(have_statuses, "phase", "recovered"))
 
     async def interrupt_epoch_change(self, indexes: list[int], paths: list[str]) -> None:
         """Kill the validators while the closing block is being certified, and start them at once without paths."""
