@@ -149,7 +149,8 @@ def generate_alterations(record: list[Json], baseline: Checker) -> Iterator[Alte
     issue = next(event for event in events["action_result"] if event["success_count"])
     yield "bank reference issues twice", "successful submissions", [*record, {**issue, "expected_count": 0}]
     yield "capture pays other legs", "its proved signings have", [
-        {**event, "legs": [[address, amount + 1] for address, amount in event["legs"]]} if "legs" in event else event for event in record]
+        {**event, "legs": [[address, amount + 1] for address, amount in event["legs"]]}
+        if event["type"] == "transfer" and "legs" in event else event for event in record]
     for name, expected, change in (("capture after the expiry", "after its expiry or closing", {"expires_at": 0}),
                                    ("captures exceed the amount", "per period", {"amount": 1}),
                                    ("capture ignores the hash lock", "without the preimage", {"hash_lock": "00" * 32}),
