@@ -500,6 +500,7 @@ class Injector:
         await asyncio.sleep(3)
         await self.network.stop_nodes(self.gateways)
         committed_height = max(status.get("height", 0) for status in await self.get_statuses(self.validators))
+        await asyncio.sleep(1)  # A status can precede the write of its block's finalization, without which the block is only notarized.
         await self.damage_nodes(self.validators, [CHECKPOINT_FILES], self.validators)
         await asyncio.sleep(3 * HOLD_S)
         statuses = await self.get_statuses(self.validators)
