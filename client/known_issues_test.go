@@ -140,3 +140,17 @@ func TestKnownIssueCheckoutFailsDuringOutage(t *testing.T) {
 		assert.Equal(knownissue.ExpectFailure(t), []error{nil, nil}, []error{requestErr, refundErr})
 	})
 }
+
+func TestKnownIssueRequestPaymentExpiresInAStall(t *testing.T) {
+	runOnNetwork(t, ledgertest.Options{}, func(t *testing.T, n *mockNetwork) {
+		request, err := n.openOnNewHost(1, 2).CreateRequest(t.Context(), client.RequestTerms{Amount: 50, ValidFor: time.Hour})
+		require.NoError(t, err)
+		n.shards[0].isStalled.Store(true)
+		time.AfterFunc(client.DefaultValidity+time.Minute, func() { n.shards[0].isStalled.Store(false) })
+
+		payer := n.openHost()
+		first, _ := payer.PayRequest(t.Context(), request, client.RequestPaymentOptions{})
+		requireSettled(t)(payer.PayRequest(t.Context(), request, client.RequestPaymentOptions{}))
+		assert.Equal(knownissue.ExpectFailure(t), client.StatusSettled, first.Status, "the first call ended with %v", first.Err)
+	})
+}

@@ -164,6 +164,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [What the benchmark observes, and how it checks it](history-check.md)
 - [Liveness checks that follow transfers](liveness-checks.md)
 - [The independent promise check](promise-check.md)
+- [The promise check of version 5](promise-check-of-version-5.md)
 - [Checking what a payer and a payee are promised](payment-check.md)
 - [Changed checks of the ledger in version 5](changed-ledger-checks-of-version-5.md)
 - [Changed checks of the benchmark in version 5](changed-benchmark-checks-of-version-5.md)
