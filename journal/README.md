@@ -79,6 +79,8 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [The national peak's busiest shard on separate machines](national-shard-on-separate-machines.md)
 - [Phones on the busiest shard](phones-on-the-busiest-shard.md)
 - [The fleet at version 5](fleet-of-version-5.md)
+- [The national peak on the code of the release](national-peak-of-version-5.md)
+- [Figures of version 5's earlier builds](figures-of-version-5.md)
 - [Restarts in turn, long runs and outages on separate machines](long-runs-on-separate-machines.md)
 - [Figures of earlier builds](earlier-figures.md), and [on separate machines](earlier-fleet-figures.md)
 - [Telling the product from the machine](benchmark-method.md)

@@ -2,7 +2,7 @@
 
 ## Questions, written before the run
 
-One real shard beside light ones shows neither 400 separate machines' slowest members, nor what 16 busy shards send each other, nor the brief's three failures together. No build of version 5 has run on the whole fleet.
+One real shard beside light ones shows neither 400 separate machines' slowest members, nor what 16 busy shards send each other, nor the stall, the turnover and the wake-up together. No build of version 5 has run on the whole fleet.
 
 1. What are the latencies at the union's peak, from batching clients and from phones?
 2. At which rate do all 16 shards hold their p99, and which process sets it?
@@ -68,3 +68,68 @@ The 160 candidates and the waking wallets have machines of their own, which are 
 ## The third fleet
 
 Questions, written before the run: those of the second fleet, on the same machines. The wallets get 136 cores, since each needs 6.5 ms. The main number runs at 300,000, 400,000, 500,000 and 1,000,000/s.
+
+The commit is 101d8d71. Each column is **one run** of 20 or 30 s, with times in ms. No load or gateway machine lost over 10% under a CPU load beforehand, but up to three load machines lost 15 to 44% in a run.
+Gateways ran at `nice 10`, so that their machine's tunnel gets a core first. The tunnels of up to five validators were at times reported silent.
+**Every promise held in these runs, and every transfer settled.**
+
+| | Peak, batching clients | Peak, phones | 300,000/s | 500,000/s | 350,000/s, with lost leaders |
+| --- | --- | --- | --- | --- | --- |
+| Gateways' cores, with their tunnels | 96 | 96 | 192 | 192 | 192 |
+| Settled per second within the run; the limit is 3,770,000 | 24,772 | 24,704 | 296,478 | 492,773 | 347,144 |
+| Same shard, p50 / p99; the limit is 35 | 99 / 178 | 132 / 409 | 135 / 410 | 152 / 1,206 | 138 / 742 |
+| Across shards; the limit is 181 | 340 / 510 | 393 / 721 | 454 / 847 | 518 / 1,435 | 464 / 1,142 |
+| The worst shard's p99, within and across | 224; 539 | 461; 809 | 911; 1,292 | **1,595**; 1,917 | |
+| The worst second's p99 of all shards together, after the first five | 225; 759 | 413; 720 | 374; 797 | 698; 1,106 | 963; 1,380 |
+| Longest gap under load | 127 | 157 | 268 | 395 | 665 |
+| **Same shard:** p50 / p90 / p99 / last | | | | | |
+| Sent to proposed | 42 / 62 / 96 / 279 | 65 / 126 / 341 / 629 | 62 / 92 / 227 / 985 | 71 / 181 / 858 / 1,686 | 69 / 106 / 559 / 1,316 |
+| Proposed to final | 42 / 61 / 81 / 182 | 44 / 74 / 105 / 226 | 53 / 82 / 137 / 246 | 55 / 126 / 225 / 386 | 46 / 82 / 153 / 659 |
+| Final to verified | 13 / 19 / 35 / 211 | 16 / 25 / 43 / 212 | 24 / 35 / 79 / 408 | 35 / 83 / 194 / 520 | 24 / 39 / 101 / 360 |
+| **Across shards** | | | | | |
+| Debit final to credit proposed | 128 / 178 / 219 / 382 | 132 / 183 / 224 / 463 | 195 / 271 / 391 / 1,066 | 219 / 323 / 483 / 986 | 205 / 288 / 579 / 1,259 |
+| Credit final to verified | 76 / 124 / 153 / 908 | 88 / 135 / 202 / 951 | 87 / 133 / 164 / 500 | 100 / 152 / 246 / 605 | 88 / 133 / 167 / 726 |
+| **From a proposal until half; 90%; all validators have committed it,** p50 | 50; 62; 68 | 52; 58; 64 | 58; 68; 87 | 57; 67; 125 | 51; 64; 1,232 |
+| **A validator's machine,** %: computing / network / disk / outside / stolen / idle | 16 / 1 / 5 / 12 / 2 / 64 | 16 / 1 / 5 / 11 / 3 / 65 | 31 / 1 / 5 / 18 / 2 / 44 | 37 / 1 / 3 / 19 / 2 / 39 | 33 / 1 / 4 / 18 / 2 / 44 |
+| Packets that it receives per second | 324 | 321 | 638 | 664 | 634 |
+| **A gateway's machine,** the same | 15 / 2 / 1 / 11 / 4 / 68 | 27 / 3 / 1 / 18 / 5 / 46 | 19 / 2 / 1 / 13 / 3 / 62 | 23 / 3 / 1 / 15 / 3 / 55 | 19 / 2 / 1 / 13 / 2 / 62 |
+
+At 400,000/s the p50 and p99 were 136 and 1,040 ms, and 470 and 1,220 across shards. The worst shard had 1,380 and 1,711.
+
+### What stands in the way
+
+1. **The p50 across shards is 340 ms, and the goal 310.** That is 1.9 times its limit. It holds two rounds of agreement of 42 ms each, and 43 ms until the first proposal. Leaders' machines were 62 to 84% busy at the peak, and the least idle one received 1,603 packets a second and spent a third of its core outside the node.
+2. **The main number is 300,000/s, of the rates that ran.** At 400,000 and 500,000/s only the first four seconds exceed the limit, in which the load rises at once from zero. At 500,000/s, 94% of the slowest 1% came from the busiest shard, and most of their time passed before a proposal.
+   We did not isolate the cause. A [heap reserve](leader-cost.md) had shortened that start, and a region that becomes hot within a second would meet it too.
+3. **1,000,000/s would need twice the busiest leader's core.** At 500,000/s its machine was 96% busy, and the node had 52% of it. Thirteen leaders' machines were over 75% busy, while the mean validator's was 39% idle.
+   The run at 1,000,000/s was therefore dropped, for a second run of the three failures. A leader still sends every block to 24 members and three gateways itself.
+
+### The three failures on the third fleet
+
+Both runs had a drain of 25 s instead of 60, and two gateways on each four-core machine. The second read a sample of 100,000 final balances. **Neither held every promise.**
+
+| | First run | Second run |
+| --- | --- | --- |
+| The load's cores; its ports per machine | 80; 16,384 | 192; 49,152, reused |
+| The load's machines, idle | 14%. Sockets took 57% of its time from second 45 on, so this run says little about clients. | 51%, but the stalled shard's processes ran out of file descriptors, and started up to 83 s late |
+| Settled, of 4,877,540 | All | All but 3,382, of which 2,458 were never sent by one load process |
+| The stalled shard resumes after | **3,930 ms** | 2,704 ms |
+| Longest gap of any other shard | 1,127 ms | 1,886 ms |
+| Returning phones that waited for it verify after, p50 / p99 | 17 s / 52 s | **25 s / 83 s** |
+| Replaced | 160 of 160 | 160 of 160 |
+| Wallets that verified, of 200,000; their p50 | 194,079; 5.0 s | 197,349; 6.3 s |
+| `FINALITY`, `THRESHOLD` | Held | Held |
+| `EXACTLY-ONCE` | Held | Undecided for 17 facts of unfinished transfers |
+| `LIGHT-CLIENT` | Undecided for one read of a paused load process | The same |
+| `LIVENESS`; `ISOLATION` | **435; 11 violations** | **105,131; 17,383 violations** |
+
+The first run's load had too few ports, which the benchmark's guide warns of, so we repeated it with the same seed. We did not find why its shard needed 3.9 s.
+
+**The stalled shard's gateways stand in the way.** After 90 s, 216,000 phones and 25,000 transfers of firms waited, and they needed about 90 s to drain. One of those gateways' machines was 84% busy over the whole run, received 36,000 packets a second, and spent 31% outside the nodes.
+Three of the six gateways trailed by 3 to 9 s at p90. A fourth spent a quarter of its time on handshakes, and 43,000 of the phones can only use TLS. The listed violations of `ISOLATION` are new transfers from that shard, behind its backlog.
+The other shards' same-shard p99 was 0.5 to 2.5 s, except in three whose load processes ran 5 to 30 s late.
+
+The wallets' cores were the limit of the wake-up: each took 5.7 to 6.1 ms of its own machine, which is 9 to 11 s for each core. The others got stale or no responses, presumably from the stalled shard.
+During the second run's turnover, one committee of shard 5 was 34.3% Byzantine, which is beyond the fault model.
+
+The third fleet cost 440 core-hours, of which 88 were its start.

@@ -171,7 +171,13 @@ Then the gateways reached their disk budget of 16 GiB, and refused transfers. 90
 
 Question, written before the run: do the ten minutes hold with an archive that works on several segments at once? The cluster is that of the eighth series, with six load machines.
 
+**They held, at a025ee2c, in one run.** All 59,994,613 transfers settled, and every promise held. The p50 was 246 ms, the p99 821, and the longest wait 1,556. No node used over 9.8 of its 16 GiB.
+The p99 of 16 of the 300 intervals of 2 s exceeded 1 s, up to 1,449 ms, and no p90 did. The report has no intervals of 10 s, so **the goal of 1 s in every 10 s is not shown,** and is probably missed in a few.
+One validator's machine lost 23% of its time, and one gateway's 34%. The validators' were 47% idle.
+
 ## The tenth series
 
 Questions, written before the run: do the four national scenarios hold on the code of the release? Shards 0 and 9 have their full size, with 50 four-core validators and eight eight-core gateways, beside 14 light shards.
 The load has 16 eight-core machines, and the gateways' archive two stores.
+
+The [results](national-peak-of-version-5.md) have their own file.
