@@ -181,3 +181,7 @@ Questions, written before the run: do the four national scenarios hold on the co
 The load has 16 eight-core machines, and the gateways' archive two stores.
 
 The [results](national-peak-of-version-5.md) have their own file.
+
+## The eleventh series
+
+Question, written before the run: do the four cases of [slow members](slow-members.md) hold on the code of the release? Its reserve has changed since the eighth series, whose records of them are lost. The cluster is that of the third series.
