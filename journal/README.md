@@ -89,6 +89,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [A saturated shard at version 5](saturated-shard-of-version-5.md)
 - [Early execution, larger checks and lookups off the loop](pipelined-execution.md)
 - [A saturated validator's time, by component](validator-cost-by-component.md)
+- [The data path's goals, as measured](data-path-goals.md)
 - [Another pass over the cost of a transfer](transfer-cost.md)
 - [Throughput of versions 1 and 2 on one machine](earlier-figures.md)
 - [What version 2 costs per transfer](version-2-cost.md)
