@@ -30,7 +30,7 @@ before it deletes, so 25 validators at 117,000/s would read 450 MB/s from each s
 That suggests 74,000 and 84,000 transfers/s. Our estimate of 140,000/s had counted only CPU time.
 
 A segment lasts 0.65 s at that rate. One goroutine per series builds it, uploads it, reads it back, and downloads an older one for its release, all in turn. Once the archive trails, the standby nodes upload the same objects too,
-which probably explains why each store held 24 to 27 GB. Building the next segment ahead, and releasing beside the upload, would keep the order of the objects. [Both were built later](archive-pipeline.md).
+which probably explains why each store held 24 to 27 GB. Building the next segment ahead, and releasing beside the upload, would keep the order of the objects. [Both were built later](archive-pipeline.md), and [the ten minutes then held](national-shard-on-separate-machines.md#the-ninth-series).
 
 ## The three failures at once
 

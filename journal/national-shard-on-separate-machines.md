@@ -185,3 +185,15 @@ The [results](national-peak-of-version-5.md) have their own file.
 ## The eleventh series
 
 Question, written before the run: do the four cases of [slow members](slow-members.md) hold on the code of the release? Its reserve has changed since the eighth series, whose records of them are lost. The cluster is that of the third series.
+
+At 101d8d71, with the seeds 1 and 2, and a sample of 20,000 final balances. The mean validator's machine lost 2% of its time in the first run. Every transfer settled, and the slow members ended at their shard's height.
+
+| | Trailing | Onset | Several | After a stall |
+| --- | --- | --- | --- | --- |
+| Longest gap under load, ms | 627; 689 | 799; 861 | 546; 460 | 780; 535 |
+| Settled by both shards in the 12 s after the fault, as a share of the offered | 97; 98% | 95; 97% | 97; 98% | 120; 120%, with the stall's backlog |
+| The slow shard's, if the whole shortfall is its own | 94; 96% | 90; 93% | 93; 96% | |
+| Longest wait within a shard, ms | 1,849; 1,971 | 2,092; 2,372 | 1,484; 1,220 | 6,061; 4,935, with the stall of 4 s |
+| `LIVENESS` | Held | Held | Held | Undecided, behind the stall's backlog |
+
+These eight runs meet the goals for the gap and the rate. They are two of each case instead of ten, and a share of a core is more work on a faster machine: the runs of bb73a7fc on other machines reached only 86%.
