@@ -85,6 +85,7 @@ func (s *shard) appendBlock(result *ledger.Result, tip *protocol.CertifiedHeader
 func (s *shard) recordEpochChange(closing *ledger.Version, tip *protocol.CertifiedHeader) {
 	previous := s.getCommittee()
 	s.recordLastStall(previous)
+	s.recordCatchUps(previous)
 	s.committees = append(s.committees, closing.Committee)
 	s.countEvent("epoch change")
 	if s.votes.hasBlockVote(viewKey{tip.Header.Epoch, tip.Certificate.Vote.ParentView}, closing.Hash) {

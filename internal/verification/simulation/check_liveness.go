@@ -21,6 +21,9 @@ type progressState struct {
 	interruptedAt time.Duration
 	delayedUntil  time.Duration
 	isolatedUntil time.Duration
+	// committeeSince is when the current committee took office, and pastCatchUps holds the catch-up time of the earlier ones.
+	committeeSince time.Duration
+	pastCatchUps   []interval
 	// targetHeight is what every node must reach: that of the newest block with a receipt or from the fault period.
 	targetHeight uint64
 	// blockedHeight is the height after the tip when a destroyed block was last detected, or zero.

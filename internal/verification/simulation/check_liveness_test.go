@@ -63,3 +63,18 @@ func TestOnlyInterruptedDownloadsOfNeededMembersSuspendTheIsolationBound(t *test
 		assert.Equal(t, isViolationExpected, s.violation != nil, "interruptedCount=%d: %v", interruptedCount, s.violation)
 	}
 }
+
+func TestCatchUpTimeBelongsToTheCommitteeInOffice(t *testing.T) {
+	s := startQuietShards(t, 8, 24*time.Hour, 1)
+	startedAt := s.Now()
+	for _, h := range s.validators[:2] {
+		h.process.delayJob(time.Second, func() {}, func(time.Time) {})
+	}
+	s.RunFor(600 * time.Millisecond)
+	s.recordCatchUps(s.getCommittee())
+	s.RunFor(time.Second)
+	assert.Equal(t, time.Second, s.sumCatchUpTime(startedAt, startedAt), "a member of both committees counts once")
+	s.validators[0].slow.busyIntervals = nil // As if an idle candidate had replaced it.
+	assert.Equal(t, 600*time.Millisecond, s.sumCatchUpTime(startedAt, startedAt))
+	assert.Equal(t, 100*time.Millisecond, s.sumCatchUpTime(startedAt+500*time.Millisecond, startedAt))
+}
