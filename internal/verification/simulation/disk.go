@@ -38,6 +38,8 @@ type disk struct {
 	wasFull, wasDamaged bool
 	// flipCount counts the flipped bits, and stopCount the processes that have stopped at an unreadable state.
 	flipCount, stopCount int
+	// backupFlipCount counts the flipped bits that had caused no stop when backup was taken. Restoring it adds them again.
+	backupFlipCount int
 	// isIntact is false from the loss of synced data until the validator has recovered.
 	isIntact          bool
 	needsRestoredFlag bool
@@ -187,11 +189,18 @@ func (h *host) loseDisk(loss diskLoss) {
 		requireSuccess(store.SyncDirectory(d.memory, signerDirectory))
 	case diskOld, diskRestored:
 		d.memory, d.needsRestoredFlag = cloneDisk(d.backup, false), loss == diskRestored
+		d.flipCount += d.backupFlipCount
 	case diskCopied:
 		d.memory, d.needsRestoredFlag, d.copiedAt = cloneDisk(d.backup, false), false, s.Now()
+		d.flipCount += d.backupFlipCount
 	case diskDamaged:
 		h.flipStoredBit(dataDirectory, voteLogDirectory, mirrorDirectory)
 	}
+}
+
+func (h *host) takeBackup() {
+	d := &h.disk
+	d.backup, d.backupFlipCount = cloneDisk(d.memory, false), d.flipCount-d.stopCount
 }
 
 // flipStoredBit damages a random file under directories, if there is one.

@@ -80,7 +80,7 @@ func (s *shard) startFaults() {
 	s.repeatAtRandom(s.plan.faultPeriod/3, func() {
 		for _, validator := range s.validators {
 			if validator.mayLoseDisk || s.profile == profileStall {
-				validator.disk.backup = cloneDisk(validator.disk.memory, false)
+				validator.takeBackup()
 			}
 		}
 	})

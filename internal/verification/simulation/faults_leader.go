@@ -101,7 +101,7 @@ func (s *shard) injectHiddenView(leader, victim *host) {
 	s.countEvent("fault restore_in_hidden_view")
 	duration, firstProcess := s.limitDuration(messageDelay), victim.process
 	s.RunAfter(0, func() { s.submitBatch(s.drawTransaction()) }) // So that the leader proposes the next view.
-	victim.disk.backup = cloneDisk(victim.disk.memory, false)
+	victim.takeBackup()
 	s.impairHosts(duration+messageDelay, leader, victim)
 	s.network.addRule(duration, func(from, to *host) time.Duration {
 		if from == victim && victim.process == firstProcess { // The leader's reply to the probe would show the vote.

@@ -30,7 +30,7 @@ func (s *shard) abandonBlocksOf(lost *host, duration time.Duration) (_ *ceremony
 	s.injectIsolation(duration + time.Second)
 	s.RunFor(500 * time.Millisecond)
 	for _, h := range others {
-		h.disk.backup = cloneDisk(h.disk.memory, false)
+		h.takeBackup()
 	}
 	s.RunFor(duration)
 	isCutOff := true

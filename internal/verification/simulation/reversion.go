@@ -157,7 +157,7 @@ func (s *shard) waitForClosingNotarization() {
 func backUpHosts(hosts ...*host) {
 	for _, h := range hosts {
 		requireSuccess(h.waitForReplica().Chain().Sync())
-		h.disk.backup = cloneDisk(h.disk.memory, false)
+		h.takeBackup()
 	}
 }
 

@@ -39,7 +39,7 @@ func (s *shard) runWhen(interval time.Duration, isReady func() bool, action func
 
 func (s *shard) backUpDisks() {
 	for _, h := range s.validators {
-		h.disk.backup = cloneDisk(h.disk.memory, false)
+		h.takeBackup()
 	}
 }
 
