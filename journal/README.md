@@ -24,6 +24,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Validators that trail the quorum](trailing-validators.md)
 - [Votes clock the leader, and the leader clocks the gateways](self-clocking.md)
 - [Slow members](slow-members.md)
+- [The goals of version 5's agreement](agreement-goals.md)
 - [Overload that looks like a faulty leader](load-allowance.md)
 - [A fence beside a crashed member](fence-beside-a-crashed-member.md)
 - [Review of the stored vote, early execution and activation](stored-vote-review.md)

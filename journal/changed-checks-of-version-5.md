@@ -94,9 +94,10 @@ A reader who wrote none of these changes compared the changed and removed assert
 | `TestDiskBudgetHoldsThroughAnOutageOfTheArchive…` | Weaker in detail: it repeats its probe if the gateway has room again. The bound on the used bytes is unchanged. |
 | `scripts/promise-check` | As strict for the earlier operations. The new exemptions apply only to pledges and to the SDK's captures, releases, requests and refunds, which have checkers of their own. |
 
-Two later changes each had a second reader who did not write them:
+Three later changes each had a second reader who did not write them:
 
 | Check | Verdict |
 | --- | --- |
 | The simulator's catch-up time follows the committee in office | The documented allowance is unchanged, and no interval counts twice. It was computed from the newest committee alone, which [failed a seed](agreement-goals.md#fault-runs) without cause. |
 | The promise check's `replays_backfilled_blocks` | It required a recovery without gateways, which the product forbids. It now requires the height from 1 s before the kill while they are down, and the recovery after their return. |
+| The simulator's limit of one stop per flipped bit | It still holds. A restored backup adds only the flips that had caused no stop when it was taken. |
