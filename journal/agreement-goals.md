@@ -4,9 +4,9 @@ The goals were to certify within 3 s beside slow members, and to settle within t
 
 | Measure | fc9d777 | Goal | Version 5 | Verdict |
 | --- | --- | --- | --- | --- |
-| Longest gap in the four cases of [slow members](slow-members.md), at 8% of a core and 19,000/s | Up to 11.7 s | 2 s, in ten runs of each case | 1,773 ms in 11 runs in all, on separate machines at bb73a7fc. On one machine at 9e8474dc, 7.7 s in one of 11 runs, and at most 1.8 s in the others. | Not shown: a quarter of the runs, and one long gap |
-| Their rate | 100 to 8,000/s | 90% of the offered rate | 86 to 98% at bb73a7fc. `LIVENESS` was violated in two runs, and undecided in three. | **Missed** |
-| The slow members catch up afterwards | | Yes | In all 12 runs at c4240a5. The later entries do not record it. | Met there |
+| Longest gap in the four cases of [slow members](slow-members.md), at 8% of a core and 19,000/s | Up to 11.7 s | 2 s, in ten runs of each case | On [separate machines](national-shard-on-separate-machines.md#the-eleventh-series), 460 to 861 ms in two runs of each case at 101d8d71, and at most 1,773 ms in 11 runs in all at bb73a7fc. On one machine at 9e8474dc, 7.7 s in one of 11 runs, and at most 1.8 s in the others. | Met in two runs of each, not shown in ten |
+| Their rate | 100 to 8,000/s | 90% of the offered rate | 90 to 96% in the slow shard at 101d8d71, and 95 to 98% in both. `LIVENESS` held in six runs, and was undecided in both after a stall. At bb73a7fc, 86 to 98%, with `LIVENESS` violated in two runs and undecided in three. | Met in those eight runs, without a margin. **Missed** at bb73a7fc. The difference was not traced. |
+| The slow members catch up afterwards | | Yes | In all eight runs at 101d8d71 | Met |
 | Same-shard p50 at 1,563/s, ms; the limit is 36 | 99.4; 97.6; 97.5 | 70% | 68.6; 68.4; 69.0 at 101d8d71, which is 70.0% | Met, without a margin |
 | Cross-shard p50 with 8 shards of 4, ms; the limit is 178 | 325; 332; 328 | 75% | 246; 245; 245 at 101d8d71, which is 74.7% | Met, within the noise. [An earlier build](leader-cost.md#changes) had 76%. |
 | [Packets](packets.md) per second of a member, at the union's peak | 1,400 for the mean of 16 shards | Half | 52% with one shard and 50% with four, at c3b6c51. The extrapolation to 16 shards gives 62%. | **Missed** by that estimate, and not measured |
@@ -27,8 +27,8 @@ The two p50 rows alternated on 32 otherwise idle AMD EPYC cores, with the data o
 
 | Miss | Obstacle | Measurement |
 | --- | --- | --- |
-| The slow members' rate | A certificate still means durable copies with over 2/3 of the stake, so a needed member must receive, build and write every block. That takes most of 8% of a core. The onset also loses 1 to 2 s, because the member executes until it has measured an overrun. | At c4240a5 the four cases settled 61 to 94% with 8% of a core and credits, 95% or more without credits, and 99% or more with 16%. A prototype that signed without storing settled 18,000 to 19,000/s, and was [rejected](slow-members.md#options). |
-| Their longest gap | The lag of a member that no quorum needs is unbounded, and it must store every ancestor before it votes. Slowing the shard for it would let faulty members do the same. | The gap of 7.7 s came with 10% of stolen time. A share of 4 to 5% [reproduces it](slow-members.md#the-members-own-input). |
+| A margin in the slow members' rate | A certificate still means durable copies with over 2/3 of the stake, so a needed member must receive, build and write every block. That takes most of 8% of a core. The onset also loses 1 to 2 s, because the member executes until it has measured an overrun. | At c4240a5 the four cases settled 61 to 94% with 8% of a core and credits, 95% or more without credits, and 99% or more with 16%. A prototype that signed without storing settled 18,000 to 19,000/s, and was [rejected](slow-members.md#options). |
+| A bound on their gap | The lag of a member that no quorum needs is unbounded, and it must store every ancestor before it votes. Slowing the shard for it would let faulty members do the same. | The gap of 7.7 s came with 10% of stolen time. A share of 4 to 5% [reproduces it](slow-members.md#the-members-own-input). |
 | A member's packets | The relay's messages did not fall, and they grow with the channels. Heartbeats and pings remain. | Without the heartbeats of leaders that do not lead, the estimate is 51%, but [three tests fail](packets.md). The [fleet's](fleet-of-version-5.md) mean validator receives 339 a second, on an interface that version 4's figure did not count. |
 | Fewer timing rules | Each slow case and each adversary of the new messages added a rule. | See below. |
 
