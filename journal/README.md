@@ -121,6 +121,7 @@ replace it. The [documentation](../README.md#documentation) describes the presen
 - [Gateway overload: keep the backlog where it can be fair](gateway-overload.md)
 - [What a gateway may say without history or disk space](gateway-absence.md)
 - [The order of a backlog](backlog-order.md)
+- [Gateways after a region's return](gateways-after-a-regions-return.md)
 - [Sharing a gateway's HTTP server between sources](http-fair-share.md)
 - [Charging HTTP/2 streams before they get a goroutine](http2-stream-meter.md)
 - [Handshakes, inbound queues and the directory: an allowance per source](peer-admission.md)
