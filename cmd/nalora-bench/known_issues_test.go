@@ -77,6 +77,12 @@ func TestLongKnownIssueRestartOfALargeShard(t *testing.T) {
 	expectViolation(t, runScenarioFile(t, "national-restart"), "LIVENESS")
 }
 
+func TestLongKnownIssueReturningRegionDrainsSlowly(t *testing.T) {
+	result := runScenarioFile(t, "targets/region-return", "--set", "drain_timeout=40s")
+	require.Len(t, result.Stalls, 1)
+	assert.LessOrEqual(knownissue.ExpectFailure(t), result.Stalls[0].Drain, report.Number(30000))
+}
+
 // After the epoch change a client needs a source and two witnesses. The other shards' gateways have not seen the closing header.
 func TestKnownIssueIsolatedShardLacksWitnesses(t *testing.T) {
 	directory, _ := executeScenario(t, "duration=9s", "network.gateways_per_shard=3", "network.epoch_duration=2s",
