@@ -14,7 +14,7 @@ That run has no profile, so the cause comes from one machine. Two things combine
 2. **Clients' work had priority over following.** It reached the loop as callbacks. An iteration ran all waiting callbacks, which took up to 2 s, and then a single message if another callback waited. The feed shared
    that message with the health reports of every member. The verified blocks and the next step of the preload, which would have ended the page reads, also waited for an iteration each.
 
-`TestBacklogOfRequestsDoesNotStarveTheFeed` models the second with 25 members, 100 clients and requests of 10 ms. As callbacks, they let 1 of 1,000 blocks through in 21 s.
+That commit's `TestBacklogOfRequestsDoesNotStarveTheFeed` models the second with 25 members, 100 clients and requests of 10 ms. As callbacks, they let 1 of 1,000 blocks through in 21 s.
 
 ## Options
 
@@ -22,7 +22,7 @@ That run has no profile, so the cause comes from one machine. Two things combine
 | --- | --- |
 | Messages get as much time as the preceding callbacks took | Built, and not measured on real nodes. With callbacks of 50 ms on a simulated clock, the feed's lag fell from 19.9 s to 50 ms. But iterations stay as long, so the preload and the blocks still wait. It also needs a switch, since a validator's votes wait for callbacks. |
 | A gateway always reads all pages in the opening | Not built. It would add about a second to a restart that has 0.1 s to spare, and it does not help a state that exceeds the memory. |
-| **A queue of its own for clients' requests** | Chosen. In each iteration it gets as much time as the callbacks took, and at least 1 ms. Waiting messages then get as much as the requests took. A validator never uses the queue. |
+| **A queue of its own for clients' requests** | Built as b10c3216, and [withdrawn](#why-the-queue-was-withdrawn). In each iteration it gets as much time as the callbacks took, and at least 1 ms. Waiting messages then get as much as the requests took. A validator never uses the queue. |
 
 ## Measurements
 
@@ -60,8 +60,15 @@ One old and two new runs left `LIVENESS` undecided.
 | Missing batches | A gateway's feed carries whole blocks. |
 | Failed sync requests | No gateway of the shard logged a failed source. A timeout is not logged, so this is weak evidence. |
 
-## Not done
+## Why the queue was withdrawn
 
-- The change has not run on separate machines, so it is not known whether that scenario now drains in 30 s.
-- Pages are still read on the loop, and a request or a run of blocks is not interrupted. One iteration of the new build took about 2 s.
-- The tests cover the loop. None fails if a gateway's follower posts a request as a callback again.
+The same scenario then ran alternately on 32 quiet cores, with the seeds 201 to 203 and a drain of 40 s.
+
+| Build | Longest wait after the return, s | Without a result | `LIVENESS` |
+| --- | --- | --- | --- |
+| Old (101d8d71) | Not drained; 27.9; 26.8 | 4; 0; 0 | Violated 4 times; undecided; undecided |
+| New (b83e4da3) | 29.2; 53.5; 34.6 | 0; 0; 0 | Undecided; violated once; undecided |
+
+The queue keeps a starved gateway at its shard's tip. But where the gateways have their cores, it drained more slowly in three of the four pairs. With such mixed results, and no run on separate machines, the release keeps the code that the fleet measured.
+
+Pages are read on the loop with either build, and one iteration of the new one still took about 2 s. Reading them off the loop is the next thing to try, with the queue beside it.

@@ -47,6 +47,6 @@ To see the ledger without that collapse, `national-faults` ran again with `load.
 | The region certifies within 3 s | 2,908 ms | Met |
 | It drains in 30 s | Not after 40 s | **Missed** |
 
-Three of the region's four gateways almost stopped following their shard once the backlog arrived, and trailed by 14 to 27 s. [The probable cause is fixed](gateways-after-a-regions-return.md), but the fix has not run on separate machines.
+Three of the region's four gateways almost stopped following their shard once the backlog arrived, and trailed by 14 to 27 s. [The probable cause is known](gateways-after-a-regions-return.md), and one fix was built and withdrawn.
 
 The series cost 165 core-hours.

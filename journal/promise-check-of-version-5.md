@@ -105,3 +105,10 @@ A second model, which had not written them, read each.
 - On `c15db8ef`, 13 plans with the seeds 53000 to 53012 checked 114,286 transfers beside other jobs, at 38 to 97% CPU. They showed findings 1, 3, 4 and 5, the outdated expectation, and no false result. Eleven failed: gaps reached 8.6 s, waits 26 s, and the SDK's 38 s.
   The 344 late calls in `gateways` looked like a failure of isolation, but the driver was starved: it read its own input up to 4.7 s late. With priority and a quiet machine, that plan had none.
 - Seven attempts before those ran at load averages of 250 to 500, with a recorder that lagged by up to 29 s. Five failed by timeouts and missing results, one of them within a ceremony, and two were stopped. Three plans on 16 cores need nodes with `GOMAXPROCS=2`.
+
+## A repeat on a withdrawn build
+
+All 15 plans ran once more with the seeds from 86000, on the release's code plus [a queue for the gateways' requests](gateways-after-a-regions-return.md) that was then withdrawn. Up to seven plans ran at once, beside benchmarks.
+Again no payment was lost, repeated or reverted, and no balance or final result was false. **No plan passed,** however: nine missed deadlines, and the others had failed calls or a timeout. We did not separate the load from the queue as the cause.
+
+Three validators were not ready within 30 s. In `ceremony_in_turnover` one had just left the committee, so the scenario should not have waited for it. The two in `disks` had injected disk faults, and are unexplained.

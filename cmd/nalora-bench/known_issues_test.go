@@ -79,8 +79,10 @@ func TestLongKnownIssueRestartOfALargeShard(t *testing.T) {
 
 func TestLongKnownIssueReturningRegionDrainsSlowly(t *testing.T) {
 	result := runScenarioFile(t, "targets/region-return", "--set", "drain_timeout=40s")
-	require.Len(t, result.Stalls, 1)
-	assert.LessOrEqual(knownissue.ExpectFailure(t), result.Stalls[0].Drain, report.Number(30000))
+	require.NotEmpty(t, result.Requirements)
+	drain := result.Requirements[0]
+	require.Equal(t, "stall_drain, ms", drain.Name)
+	assert.True(knownissue.ExpectFailure(t), drain.IsMet, "%+v", drain)
 }
 
 // After the epoch change a client needs a source and two witnesses. The other shards' gateways have not seen the closing header.

@@ -24,7 +24,7 @@ func (f *Follower) Submit(ctx context.Context, target *subscription.Subscription
 	if err := posted.Acquire(ctx, count); err != nil {
 		return err
 	}
-	f.config.Loop.PostRequest(func(now time.Time) {
+	f.config.Loop.Post(func(now time.Time) {
 		posted.Release(count)
 		f.pool.Add(now, target, transactions)
 	})
@@ -34,8 +34,8 @@ func (f *Follower) Submit(ctx context.Context, target *subscription.Subscription
 // WatchCredits waits for credits, whose source shards must exist. The caller must call stop.
 func (f *Follower) WatchCredits(target *subscription.Subscription, credits []subscription.Credit) (stop func()) {
 	watch := subscription.NewCreditWatch(target, credits)
-	f.config.Loop.PostRequest(func(time.Time) { f.credits.AddWatch(watch, f.config.Chain.State().Committed().Channels) })
-	return func() { f.config.Loop.PostRequest(func(time.Time) { f.credits.RemoveWatch(watch) }) }
+	f.config.Loop.Post(func(time.Time) { f.credits.AddWatch(watch, f.config.Chain.State().Committed().Channels) })
+	return func() { f.config.Loop.Post(func(time.Time) { f.credits.RemoveWatch(watch) }) }
 }
 
 // AccountState is what a gateway knows about the keys and the data of one address.
@@ -49,7 +49,7 @@ type AccountState struct {
 func (f *Follower) readState(ctx context.Context, read func()) (*View, error) {
 	var view *View
 	var moveErr error
-	if err := f.config.Loop.CallRequest(ctx, func(time.Time) {
+	if err := f.config.Loop.Call(ctx, func(time.Time) {
 		// During a block sync the state can hold blocks whose certificate has not arrived.
 		view = f.GetView()
 		if f.config.Chain.State().Head().Hash != view.Version.Hash {
